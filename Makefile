@@ -2,9 +2,6 @@ PYTHON ?= python3
 VENV := .venv
 BIN := $(VENV)/bin
 
-# The tests start thousands of processes, which would each compile the source again.
-unexport PYTHONDONTWRITEBYTECODE
-
 # Tests of real processes run side by side, each with cores and a network of its own (tests/lanes.py).
 LANES ?= -n auto --lanes 3 --dist worksteal
 
@@ -15,20 +12,14 @@ TORCH_VENV := $(VENV)/torch-$(TORCH)
 TORCH_EXTRAS := $(if $(filter 2.11.%,$(TORCH)),torchtitan==0.2.2 "tokenizers<1")
 TORCH_TESTS ?= tests/pytorch tests/run tests/titan
 
-# Kubernetes' programs come from conda-forge and Debian. Tests that need them skip without them.
-KUBE := $(abspath $(VENV))/kube
-export PATH := $(PATH):$(KUBE)/server/bin
-KUBELETS := PATH="$(KUBE)/node/bin:$(KUBE)/node/usr/bin:$(KUBE)/node/usr/lib/cni:$$PATH" \
-	$(BIN)/python -m tests.kube.cluster 6
-
-.PHONY: demo test test-processes test-bugs test-torch test-slurm test-kubernetes kube-shell kube-tools lint
+.PHONY: demo test test-processes test-bugs test-torch test-slurm lint
 
 demo: $(VENV)/.installed
 	$(BIN)/firstfault demo
 
 # The cores, the simulator in virtual time, and all else that starts no cluster.
 test: $(VENV)/.installed-test
-	OMP_NUM_THREADS=1 $(BIN)/pytest -q -n auto --dist worksteal -m "not processes and not job and not script"
+	$(BIN)/pytest -q -n auto --dist worksteal -m "not processes and not job and not script"
 
 # Real clusters and PyTorch jobs under faults. Those that cut networks are skipped without root.
 test-processes: $(VENV)/.installed-test
@@ -45,16 +36,6 @@ test-torch: $(TORCH_VENV)/.installed
 test-slurm: $(VENV)/.installed-test
 	FIRSTFAULT_TEST_SLURM=1 $(BIN)/pytest -q tests/slurm
 
-# The Helm chart under real kubelets, in namespaces of their own. It needs root, and etcd.
-test-kubernetes: $(VENV)/.installed-test $(KUBE)/server/.installed $(KUBE)/node/.installed
-	$(KUBELETS) $(BIN)/pytest -v -x tests/kube/test_kubelets.py
-
-kube-shell: $(VENV)/.installed-test $(KUBE)/server/.installed $(KUBE)/node/.installed
-	$(KUBELETS) bash
-
-# With these, `test` and `test-processes` also try the chart, on a real API server.
-kube-tools: $(KUBE)/server/.installed
-
 lint: $(VENV)/.installed-test
 	$(BIN)/ruff check .
 	$(BIN)/ruff format --check .
@@ -69,21 +50,10 @@ $(VENV)/.installed: pyproject.toml | $(BIN)/pip
 	touch $@
 
 $(VENV)/.installed-test: pyproject.toml | $(BIN)/pip
-	$(BIN)/pip install -q -e ".[test,lint,torch,transformers,lightning,megatron,etcd,kubernetes]" torch==2.13.0 \
-		deepspeed==0.20.4
+	$(BIN)/pip install -q -e ".[test,lint,torch,etcd]" torch==2.13.0
 	touch $@
 
 $(TORCH_VENV)/.installed: pyproject.toml
 	$(PYTHON) -m venv $(TORCH_VENV)
 	$(TORCH_VENV)/bin/pip install -q -e ".[test,torch]" torch==$(TORCH) $(TORCH_EXTRAS)
-	touch $@
-
-$(KUBE)/server/.installed:
-	micromamba create -qy -p $(@D) -c conda-forge kubernetes-server=1.34 kubernetes-client=1.34 kubernetes-helm=4
-	touch $@
-
-$(KUBE)/node/.installed:
-	micromamba create -qy -p $(@D) -c conda-forge kubernetes-node=1.34 coredns
-	cd $(@D) && apt-get download containerd runc containernetworking-plugins busybox-static \
-		&& for package in *.deb; do dpkg -x $$package .; done
 	touch $@

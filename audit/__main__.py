@@ -1,4 +1,4 @@
-"""python -m audit --failures 1485 --seed N"""
+"""python -m audit --failures 1320 --seed N"""
 
 import argparse
 import collections
@@ -15,7 +15,7 @@ from audit import checks, history, run, shapes
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python -m audit", description="Check the promises.")
-    parser.add_argument("--failures", type=int, default=1485, help="at least this many, in all")
+    parser.add_argument("--failures", type=int, default=1320, help="at least this many, in all")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--short", action="store_true", help="one tiny cluster, and quick faults")
     names = [shape.name for shape in shapes.FULL]

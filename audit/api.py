@@ -31,7 +31,6 @@ class Api:
         self._urls, self._history = urls, history
         self._http = http or httpx.Client(timeout=TIMEOUT_S, trust_env=False)
         self._records: dict[str, dict[str, Any]] = {}
-        self._slots: dict[int, str] = {}
 
     def add(self, node: str, url: str) -> None:
         self._urls[node] = url
@@ -79,11 +78,9 @@ class Api:
         node, body = random.choice(self.nodes), {"actor": "audit", **fields}
         return self._post("action", node, "/v1/coordinators", body) == 200
 
-    def act(
-        self, verb: str, at: list[str] | None = None, request_id: str = "", **fields: Any
-    ) -> int:
+    def act(self, verb: str, at: list[str] | None = None, **fields: Any) -> int:
         """Retries under one id at any coordinator, and repeats a success once more."""
-        request_id, deadline_s = request_id or uuid.uuid4().hex, time.time() + RETRY_S
+        request_id, deadline_s = uuid.uuid4().hex, time.time() + RETRY_S
         while time.time() < deadline_s:
             status = self.act_once(random.choice(at or self.nodes), verb, request_id, **fields)
             if status == 200:
@@ -126,7 +123,6 @@ class Api:
                 self._records[sha(value)] = entry["record"]
         if values:
             shas = [sha(value) for value in values]
-            self._slots.update(enumerate(shas, since))
             self._history.note(
                 "ledger", node=node, sent_s=sent_s, since=since, shas=shas, final=final
             )
@@ -141,19 +137,6 @@ class Api:
         plans = [record["plan"] for record in records if record.get("plan")]
         replica = replica_of(job, rank)
         return max((p["epoch"] for p in plans if replica in p["replicas"] + p["parked"]), default=0)
-
-    def generation_given(self, ticket: int) -> int | None:
-        """To the processes that slot `ticket - 1` prepared. None if no plan was read to do so."""
-        if (first := self._slots.get(ticket - 1)) is None:
-            return None
-        replica, slot = self._records[first]["replicas"][0], ticket
-        while record := self._records.get(self._slots.get(slot, "")):
-            if record["type"] in ("Prepare", "Unprepare") and replica in record["replicas"]:
-                break
-            if replica in (record.get("plan") or {}).get("adopted", ()):
-                return record["plan"]["epoch"]
-            slot += 1
-        return None
 
     def read_costs(self, node: str, final: bool = False) -> list[int]:
         """Notes what each incident cost, and returns their numbers."""

@@ -20,7 +20,6 @@ QUICK = ("gpu fatal", "fatal record from a monitor", "rank killed")
 SLOW = ("rank hung", "host frozen, then a zombie", "host dead")
 ZOMBIE_S = 3
 OUTLIVES_VERDICT_S = 10
-HANGS_S = (15, 60, 60)  # at least: past an early verdict, or past the stall limit too
 
 
 class Episodes:
@@ -64,12 +63,12 @@ def _episode(world: World, rng: random.Random, recurs: bool) -> None:
     if not world.short and recurs:
         _kill_wherever_it_runs(world, rng, hit)
     elif not world.short and rng.random() < 0.17:
-        endings.append(_operator_restart(world, rng))
+        _operator_restart(world, rng)
     else:
-        endings.append(strike(world, rng, hit))
+        endings.append(_strike(world, rng, hit))
     if not world.short and rng.random() < 0.5:
         time.sleep(rng.choice((0, 0.1, 1, 2, 4, 6)))
-        endings.append(strike(world, rng, hit))
+        endings.append(_strike(world, rng, hit))
     for ending in endings:
         ending()
     if world.removed:
@@ -79,7 +78,7 @@ def _episode(world: World, rng: random.Random, recurs: bool) -> None:
         world.barred.clear()
     world.wait(
         f"the job to be whole, with no host aside, after faults on {hit}",
-        lambda: release(world) and world.job_is_whole(),
+        lambda: _release(world) and world.job_is_whole(),
     )
     world.history.note("whole")
 
@@ -108,14 +107,11 @@ def _note_return(world: World, host: str) -> None:
         world.history.note("agent back", host=host)
 
 
-def _operator_restart(world: World, rng: random.Random) -> Callable[[], None]:
-    """Returns what waits for an eviction's plan, since a release would call the move off."""
+def _operator_restart(world: World, rng: random.Random) -> None:
     if rng.random() < 0.5:
         world.api.act("restart", reason="audit")
-        return lambda: None
-    rank = rng.choice(world.ranks.live())
-    status = world.api.act("evict", hosts=[rank.host], reason="audit", now=rng.random() < 0.3)
-    return lambda: _await_plan(world, rank) if status == 200 else None
+    else:
+        world.api.act("evict", hosts=[rng.choice(world.ranks.live()).host], reason="audit")
 
 
 def _kill_wherever_it_runs(world: World, rng: random.Random, hit: list[str]) -> None:
@@ -134,7 +130,7 @@ def _await_successor(world: World, old: Rank) -> Rank:
     found: list[Rank] = []
 
     def look() -> list[Rank]:
-        release(world)  # The kill may have been its host's last strike, with no spare left.
+        _release(world)  # The kill may have been its host's last strike, with no spare left.
         live = world.ranks.live()
         found.extend(r for r in live if r.rank == old.rank and r.generation > old.generation)
         return found
@@ -143,7 +139,7 @@ def _await_successor(world: World, old: Rank) -> Rank:
     return found[-1]
 
 
-def strike(world: World, rng: random.Random, hit: list[str]) -> Callable[[], None]:
+def _strike(world: World, rng: random.Random, hit: list[str]) -> Callable[[], None]:
     """Injects a fault, and returns what waits for its plan and then mends the host."""
     if not (candidates := [r for r in world.ranks.live() if r.host not in hit]):
         return lambda: None
@@ -155,7 +151,7 @@ def strike(world: World, rng: random.Random, hit: list[str]) -> Callable[[], Non
         return _freeze(world, rank, how)
     world.fault(how, rank)
     if how == "rank hung":
-        return _hang(world, rank, rng.choice(HANGS_S))
+        return _hang(world, rank)
     if how == "gpu fatal":
         world.cluster.log(rank.host, [records.FATAL])
     if how != "fatal record from a monitor":
@@ -166,8 +162,8 @@ def strike(world: World, rng: random.Random, hit: list[str]) -> Callable[[], Non
     return lambda: _await_plan(world, rank)
 
 
-def _hang(world: World, rank: Rank, least_s: float) -> Callable[[], None]:
-    await_end = _stall(world, rank, least_s)
+def _hang(world: World, rank: Rank) -> Callable[[], None]:
+    await_end = _stall(world, rank)
     rank.send(signal.SIGSTOP)
 
     def wake() -> None:
@@ -177,12 +173,12 @@ def _hang(world: World, rank: Rank, least_s: float) -> Callable[[], None]:
     return wake
 
 
-def _stall(world: World, rank: Rank, least_s: float = 0) -> Callable[[], bool]:
+def _stall(world: World, rank: Rank) -> Callable[[], bool]:
     """Returns what waits for the plan, and says whether it came.
 
     A plan may wait for the time-out. Where that is ten minutes, the stall ends after its verdict.
     """
-    api, before, began_s = world.api, world.api.verdicts_read(rank.host), time.time()
+    api, before = world.api, world.api.verdicts_read(rank.host)
 
     def is_replaced() -> bool:
         return api.generation_of(rank.rank) > rank.generation
@@ -195,7 +191,7 @@ def _stall(world: World, rank: Rank, least_s: float = 0) -> Callable[[], bool]:
             f"a verdict on {rank.host}, or a plan",
             lambda: is_replaced() or api.verdicts_read(rank.host) > before,
         )
-        until_s = max(time.time() + OUTLIVES_VERDICT_S, began_s + least_s)
+        until_s = time.time() + OUTLIVES_VERDICT_S
         world.wait("the stall to end", lambda: is_replaced() or time.time() > until_s)
         if not (replaced := is_replaced()):
             world.history.note("stall ended", **rank.fields())
@@ -242,7 +238,7 @@ def _await_plan(world: World, rank: Rank) -> None:
     )
 
 
-def release(world: World) -> bool:
+def _release(world: World) -> bool:
     """Returns repaired hosts to the pool, and says whether none is aside.
 
     An absent host and a suspect must come back by themselves, so they are left alone.

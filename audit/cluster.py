@@ -30,7 +30,6 @@ from audit.shapes import Shape, table
 FIRSTFAULT = str(Path(sys.executable).with_name("firstfault"))
 TRAIN = Path(__file__).resolve().parent.parent / "examples" / "train.py"
 UNCHANGED = Path(__file__).resolve().with_name("unchanged.py")
-NUMBERED = UNCHANGED.with_name("numbered.py")
 PR_SET_CHILD_SUBREAPER = 36
 PORTS = ("port", "api_port", "urgent_port", "bulk_port")
 
@@ -113,8 +112,8 @@ class Cluster:
             parts.append(table("[[coordinator]]", values))
         checkpoints = str(self.folder / "checkpoints")
         train = [str(TRAIN), "--checkpoints", checkpoints, "--steps", "1000000", "--pause", "0.15"]
-        if script := {"unchanged": UNCHANGED, "numbered": NUMBERED}.get(self.shape.script):
-            train = [str(script), checkpoints]
+        if self.shape.script == "unchanged":
+            train = [str(UNCHANGED), checkpoints]
         tables = self.shape.tables() | {
             "network.addresses": {h: f"{self._net}.{n}" for n, h in enumerate(self.hosts, 2)},
             "agent": {
@@ -124,8 +123,6 @@ class Cluster:
                 "kernel_log": str(self.kernel_log(reader)),
             },
         }
-        if self.shape.has_planned_work:
-            tables["agent"]["rollouts"] = [str(self.folder)]
         return "\n".join(parts + [table(f"[{name}]", keys) for name, keys in tables.items()])
 
     def url(self, name: str) -> str:

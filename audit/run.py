@@ -13,16 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from audit import (
-    backups,
-    break_coordinators,
-    break_hosts,
-    change_coordinators,
-    clients,
-    history,
-    plan_work,
-    readback,
-)
+from audit import break_coordinators, break_hosts, change_coordinators, clients, history, readback
 from audit.shapes import Shape
 from audit.world import Stuck, World
 
@@ -64,9 +55,6 @@ def _drive(world: World, seed: int) -> None:
     if shape.changes:
         load |= {f"lengthen{n}": partial(clients.lengthen, world) for n in range(3)}
         faults["faults0"] = change_coordinators.Episodes(world)
-    if shape.has_planned_work:
-        load["backups"] = partial(backups.back_up, world)
-        faults["faults1"] = plan_work.Episodes(world)
     if not shape.has_host_faults:
         del faults["faults1"]
     with _repeating(world, load, seed), _repeating(world, faults, seed):
@@ -98,7 +86,6 @@ def _read_back(world: World) -> None:
         list(pool.map(read, world.api.nodes))
     readback.read_decisions(world)
     world.ranks.poll()
-    world.ranks.note_the_unadopted()
 
 
 def _spares_ready(world: World) -> bool:

@@ -19,7 +19,7 @@ class Shape:
     swap: str = "replica"
     sit_out: bool = False
     timeout_s: float = 10
-    script: str = "elastic"  # or "unchanged", or "numbered", which is elastic and gets planned work
+    script: str = "elastic"  # or "unchanged"
     has_host_faults: bool = True
     # Its coordinators are added, moved and retired, and its ledger grows long enough to be trimmed.
     changes: bool = False
@@ -28,10 +28,6 @@ class Shape:
     def has_defaults(self) -> bool:
         """Its file has no `[timing]`, so its time-out is longer than the audit waits."""
         return self.timeout_s == DEFAULT_TIMEOUT_S
-
-    @property
-    def has_planned_work(self) -> bool:
-        return self.script == "numbered"
 
     @property
     def hosts(self) -> list[str]:
@@ -43,7 +39,7 @@ class Shape:
 
     def tables(self) -> dict[str, dict[str, Any]]:
         job = {key: getattr(self, key) for key in ("pp", "dp", "ranks_per_host", "layout")}
-        job |= {"elastic": self.script != "unchanged"}
+        job |= {"elastic": self.script == "elastic"}
         # Generous, so that a busy machine is not itself a fault.
         timing = {"step_s": 1, "collective_timeout_s": self.timeout_s, "resync_s": 20}
         return {
@@ -63,7 +59,6 @@ FULL = (
     Shape("defaults", 3, pp=2, dp=3, spares=3, sit_out=True, timeout_s=600),
     Shape("unchanged", 3, pp=1, dp=4, spares=3, sit_out=True, timeout_s=600, script="unchanged"),
     Shape("healthy", 3, 2, 3, 1, sit_out=True, timeout_s=600, has_host_faults=False, changes=True),
-    Shape("planned", 3, pp=1, dp=3, spares=3, sit_out=True, script="numbered"),
 )
 SHORT = Shape("short", coordinators=3, pp=1, dp=2, spares=1)
 

@@ -4,7 +4,6 @@ import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
 
 from audit.api import Api
 from audit.cluster import Cluster
@@ -23,10 +22,8 @@ class World:
     def __init__(self, shape: Shape, folder: Path, failures: int, short: bool) -> None:
         self.history = History(folder / "history.jsonl")
         self.cluster = Cluster(shape, folder)
-        needs = ["dwindled"] * bool(shape.coordinators)
-        needs += ["barred"] * (shape.has_host_faults and not shape.has_planned_work)
+        needs = ["dwindled"] * bool(shape.coordinators) + ["barred"] * shape.has_host_faults
         needs += ["departed", "behind a trim"] * shape.changes
-        needs += ["all planned work", "backup"] * shape.has_planned_work
         self.history.note(
             "goal",
             failures=failures,
@@ -36,9 +33,8 @@ class World:
         )
         urls = {name: self.cluster.url(name) for name in self.cluster.coordinators}
         self.api = Api(urls, self.history)
-        self.ranks = Ranks(folder / "agents", self.history, self.api.generation_given)
+        self.ranks = Ranks(folder / "agents", self.history)
         self.short = short
-        self.size = shape.dp
         self.stuck = threading.Event()
         self.burst = threading.Event()
         # Held while a host's agent is being killed or frozen, so that two faults don't both do it.
@@ -73,27 +69,25 @@ class World:
         who = {"target": host, "rank": None, "generation": None}
         self.history.note("failure", what=what, blameworthy=True, **who)
 
-    def wait(self, what: str, done: Callable[[], Any]) -> Any:
+    def wait(self, what: str, done: Callable[[], object]) -> None:
         deadline_s = time.time() + PATIENCE_S
-        while not (result := done()):
+        while not done():
             if time.time() > deadline_s:
                 raise Stuck(f"waited {PATIENCE_S} s for {what}")
             time.sleep(0.15)
-        return result
 
     def job_is_whole(self) -> bool:
         """Every rank is up, every host has just applied a step, and a majority says so too."""
         shape = self.cluster.shape
         status = self.api.current("/v1/status")
-        if not status or status["training"] != self.size or status["condition"] != "training":
+        if not status or status["training"] != shape.dp or status["condition"] != "training":
             return False
         since_s, stepped = time.time(), self.ranks.stepped_at_s
         time.sleep(1)
         live = self.ranks.live()
         moving = [r for r in live if stepped.get((r.rank, r.generation), 0) > since_s + 0.5]
         # Only a host's first rank logs its steps.
-        ranks = shape.pp * self.size
-        return len(moving) >= ranks // shape.ranks_per_host and len(live) == ranks
+        return len(moving) >= len(shape.hosts) and len(live) == shape.pp * shape.dp
 
     def repaired(self, node: str) -> bool:
         """It has caught up, and knows of no evidence that it lacks."""

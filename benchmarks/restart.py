@@ -17,8 +17,7 @@ from pathlib import Path
 from firstfault import records
 from firstfault.coordinator.api.client import Client
 from firstfault.coordinator.api.errors import Rejected, Unreachable
-from firstfault.coordinator.ledger_files import LEDGER_FILE, LEDGER_KIND
-from firstfault.coordinator.volumes import READERS, Volumes
+from firstfault.coordinator.ledger_files import LEDGER_FILE, LEDGER_KIND, READERS, Volumes
 from firstfault.ledger.memory import Learned, encode
 from firstfault.sim.bench.cluster import LocalCluster
 from firstfault.store.logfile import LogFile

@@ -14,7 +14,6 @@ guesses. An entry describes the code as it was when the entry was written, so it
 - [Late is not stopped](late-is-not-stopped.md)
 - [Errors that follow the job](errors-that-follow-the-job.md)
 - [Slow and flaky hosts](slow-and-flaky-hosts.md)
-- [Slow links and switches](slow-links.md)
 - [Blind hosts and false controls](blind-hosts-and-false-controls.md)
 - [Noise on sound hosts](noise-on-sound-hosts.md)
 - [Faults that overlap](mixed-faults.md)
@@ -23,17 +22,11 @@ guesses. An entry describes the code as it was when the entry was written, so it
 - [Pulled position reports, or pushed ones](pulled-or-pushed-reports.md)
 - [An origin is not a fault](origin-and-fault.md)
 - [One clock for each stall](one-clock-for-each-stall.md)
-- [Early verdicts](early-verdicts.md)
 - [A starved machine named sound hosts](a-starved-machine.md)
-- [Replacing a host that cannot be named](a-host-that-cannot-be-named.md)
-- [The main job on one machine](the-main-job-on-one-machine.md)
 
 ## Plans, sitting out and the pool
 
 - [A verdict is not a plan](when-to-plan.md)
-- [Prepared successors and planned moves](prepared-successors.md)
-- [Rolling back](rolling-back.md)
-- [Resizing a job, and rolling out new code](resizing-and-rollouts.md)
 - [Drop on detection, from heartbeats alone](when-to-drop.md)
 - [Sitting out is the default](sitting-out.md)
 - [A sit-out that never came](a-sit-out-that-never-came.md)
@@ -55,26 +48,13 @@ guesses. An entry describes the code as it was when the entry was written, so it
 - [A rejoin that does not hold the others up](a-rejoin-without-a-pause.md)
 - [Summing gradients during the backward pass](overlapping-the-reduction.md)
 - [The group across replicas](the-group-across-replicas.md)
-- [A rank's cost is flat in the replicas](a-flat-sum.md)
-- [NCCL is the default, behind a self-test](nccl-by-default.md)
 - [Who decides which checkpoint is loaded, and which is deleted](checkpoint-authority.md)
-- [Checkpoints in slices, which DCP opens](checkpoints-in-slices.md)
 - [Leaving a Gloo group at once](pytorch.md)
 - [Owning less of PyTorch](owning-less-of-pytorch.md)
 - [Leaving the loop early](leaving-the-loop.md)
 - [Refusing loops that would train wrongly](refusing-wrong-loops.md)
 - [A replacement is a resume](a-replacement-is-a-resume.md)
-- [What a module holds outside its `state_dict`](what-a-module-holds.md)
-- [Replicas that are tied together](tied-replicas.md)
-- [Megatron-Core](megatron.md)
-- [A witness for the update](a-witness-for-the-update.md)
 - [Finding wrong numbers by repeating a batch](wrong-numbers.md)
-- [Making the checks on numbers cheap](cheap-checks.md)
-- [Hiding a joiner's copy behind a step](hiding-the-copy.md)
-- [A doubtful gradient, and no twin to ask](a-replica-that-trains-alone.md)
-- [Where in a replica an error began](where-an-error-began.md)
-- [The same global batch, whoever is away](the-same-global-batch.md)
-- [Hugging Face and Lightning, by one line](frameworks-by-one-line.md)
 - [A rehearsal](a-rehearsal.md)
 
 ## The host and the launcher
@@ -87,7 +67,6 @@ guesses. An entry describes the code as it was when the entry was written, so it
 - [Knowing how a rank ended, after the agent's restart](exit-status-across-restarts.md)
 - [When `run` gives up](when-run-gives-up.md)
 - [Addresses are kept, and names are looked up beforehand](addresses-are-kept.md)
-- [Kubernetes: identity, certificates, addresses and a pod's end](kubernetes.md)
 - [Asking the kernel, where the agent used to guess](asking-the-kernel.md)
 
 ## The ledger and the evidence store
@@ -97,7 +76,6 @@ guesses. An entry describes the code as it was when the entry was written, so it
 - [A majority that is up should decide](a-majority-that-is-up.md)
 - [Changing the coordinators](changing-the-coordinators.md)
 - [Trimming the ledger](trimming-the-ledger.md)
-- [Compacting the ledger, and snapshots that outlive their code](compacting-the-ledger.md)
 - [The bundle travels in the ledger, and agents get orders](bundle-in-the-ledger.md)
 - [Evidence to a majority, or through etcd as one log](evidence-through-etcd.md)
 - [Ingest, and keeping a fault's record ahead of the storm](ingest.md)
@@ -109,7 +87,6 @@ guesses. An entry describes the code as it was when the entry was written, so it
 - [Time-outs between coordinators, and evidence for an excusal](time-outs-between-coordinators.md)
 - [What a `recover` goes on without](what-a-recover-goes-on-without.md)
 - [Changing the credentials under a running job](changing-the-credentials.md)
-- [Backups of a live cluster](backups-of-a-live-cluster.md)
 
 ## Logs, and what operators are shown
 
@@ -134,7 +111,6 @@ guesses. An entry describes the code as it was when the entry was written, so it
 - [Searches, batches and finer figures](searches-and-batches.md)
 - [Checks that changed with the fixes](checks-that-changed-with-the-fixes.md)
 - [Running the tests of real processes side by side](tests-side-by-side.md)
-- [Finding the races in 650 tests of real processes](tests-that-race.md)
 
 ## Runs at full size
 
@@ -144,7 +120,4 @@ guesses. An entry describes the code as it was when the entry was written, so it
 - [Real PyTorch on small real machines](sixteen-machines.md)
 - [Measuring lost time and harm](lost-time-and-harm.md)
 - [Where a dead GPU's time goes on real machines](lost-time-on-real-machines.md)
-- [An honest simulator](an-honest-simulator.md)
-- [Goodput at 131,072 ranks](goodput-at-131072-ranks.md)
-- [What the deciding process spends at 16,384 hosts](what-the-decider-spends.md)
 - [The main job, the audit and the fuzzer on the fixed code](fresh-runs-at-full-size-and-by-fuzz.md)

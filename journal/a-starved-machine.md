@@ -75,51 +75,17 @@ After them, we ran new seeds, with sleeps of at most half the time-out.
 | `attribution`, from 1000 | 200 | 1 | A sound host was named as slow. Its twins' agents left their own sleep out of what their ranks needed. A need now includes it, and a stillness does not. Fixed |
 | `everything`, from 2000 | 100 | 4 | One was the same. The other three are below |
 
-## Sleeps longer than the time-out
-
-We had written that such an agent "cannot be told from a frozen host", and had capped the driver's sleeps. That was half
-true. Its host cannot be told apart, but its ranks can, by whether other ranks wait for them. With `long`, the driver sleeps for
-up to three stall limits, and 22 of 97 `attribution` runs were wrong.
-
-| What was taken for evidence | Now |
-|---|---|
-| The job does not move, and this agent is silent | A rank in sight must wait for its ranks, in an operation that no other rank in sight owes |
-| Ranks that load wait for it | They do not count. Its agent may not have started its ranks |
-| It is a whole replica, and is out of the view | It must be out for want of this host alone, and is timed from then |
-| All the others wait, of those that are heard | Every host of every other replica must be seen, and the last to arrive must have waited |
-| Its own replica waits for it | The waits are followed, as for any host out of sight. It may wait behind a dead path |
-| It alone is not seen to have entered an operation | Not if the others have entered different ones, which could never end |
-| The agent says that it was paused | Probes must have missed its kernel too |
-
-| Option | Result |
-|---|---|
-| Never name a host whose kernel answers | Not built. A frozen container, or a SIGSTOP of every process, would never be named |
-| An agent that wakes looks at whether its ranks moved, failed or took steps meanwhile | Built, and removed. It mended the seeds that we had, and 2 of the next 42 were wrong again. A rank that only waits leaves no trace of having run |
-| Other hosts' waits are the only evidence (`attribution/mute.py`) | Kept |
-
-Fresh seeds kept finding more. With all but the row on different operations, 1 of 212 new runs named a sound host, and that row mends it. No new seeds have run since.
-
-Seed 2039 had a dead path between two sleepers. Agents count only their waking time, so after 46 s the cut looked 2 s old, and the job was
-restarted with no root. The kernel's count of unacknowledged time now stands in. In seed 2048 the driver was wrong. The plan was proposed
-during the outage, and its proposer then slept. Nothing can prevent that, so a record is judged as of its proposal.
-
-## The loops that were left
-
-A slice of 30 replicas (528 agents, five coordinators, TLS) filled five cores from start to end, and its replicas lost 98 s. Each
-figure is one coordinator's, each second, from 30 to 50 s into one run. The three changes were measured only together.
-
-| | Before | After | Change |
-|---|---|---|---|
-| Reports of probes | 400 | 0 | No relay is asked for while many agents are late. Each change in a relayed host made three witnesses report |
-| Orders sent again | Up to 190, at a fault | Up to 95 | The wait before each copy doubles |
-| Handshakes asked, beyond the spares' 147 | 25 to 100 | 0 | The slack tolerated 32 false alarms a second, and halved while it was still needed |
-| Cores in use | 4.8 | 2.3 | |
-
 ## What is left
 
-- When several replicas have mute hosts and one has really stopped, all of them sit out after half the stall limit. Nobody is named.
-- A mute host's replica also sits out when its only twin is astray, or a link has just become slow. It is then [replaced, and not named](a-host-that-cannot-be-named.md).
-- A replica of one host that really stops for a moment, while its agent sleeps, cannot be admitted again. If the agent sleeps on for
-  a stall limit, the host is named as the origin.
-- If the only host that could show a fault sleeps for three time-outs, the job is restarted whole with no root (`everything` 4028, `long`).
-- A host whose agent sleeps cannot be diagnosed, and so stays aside.
+- The run still fails on four cores. Verdicts are late, and a plan swaps only the root. This was no work on speed.
+  The rules still ask for about a thousand probes a second of 144 agents, and each coordinator sends its orders again
+  for each stale heartbeat.
+- An agent that sleeps for longer than the job's time-out, with its stand-in, cannot be told from a frozen host, and is
+  named as an origin. Four of those nine runs had sleeps as long as their time-outs, of 2 to 10 s. The driver now sleeps for at most
+  half the time-out.
+- A prober whose event loop does not turn for a second can still take its probes to have failed, for that second.
+- Of the `everything` runs, 2026 dropped a replica whose sleeping agent had yet to start it, before the first step. In
+  2039, with a 10 s time-out, the job restarted whole where two replicas could have trained on. In 2048, with a 3 s
+  time-out, starved coordinators restarted two replicas for a switch's outage that seems to have just ended. We traced neither.
+- The first long sleep has no history to be held against. If the job waits for something unseen just then, that
+  replica can still sit out.

@@ -34,7 +34,7 @@ All but the chosen ones were rejected on paper or in the model.
 | | One claim, after loading | Ranks have nothing to agree by, and stage 0 may fit where stage 1 does not |
 | | An intent before loading, and a claim after the first step | Chosen. The intent fences nobody |
 | How the parent survives its owner's pruning | The owner spares what an intent names | Check, then act, again |
-| | Save a checkpoint at once | 5.6 TB at the main job's size, for every start |
+| | Save a checkpoint at once | 5.6 TB at the brief's size, for every start |
 | | Hard links in the child's folder | Chosen. They cost no room, and the format needed links already |
 | Which claim is last | The highest number | A restart of the earlier job outnumbers the later job. It is now a planted bug |
 | | Jobs by their first intent, lineages by their ledger | Chosen. Claiming needs no check, so it has no race |

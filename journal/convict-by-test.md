@@ -63,27 +63,9 @@ site's command included. It returns as before, and is tested as a spare that any
 ## Two ambiguous verdicts
 
 Counting each against every suspect would quarantine sound hosts by the replica. Counting none lets
-a host that hides its fault fail for ever. At first two counted if their suspects had exactly one host in
-common. That was wrong more often than chance suggests: hosts on probation are used last, so they get
-places together, and a sound one beside two that hide their faults is just what two verdicts share.
-A third verdict would only make that rarer. So no ambiguous verdict quarantines. What bounds the harm
-of a hiding host is now the pool's order: one that was a suspect twice is used only when the other
-choice is a parked replica.
-
-## Exchanges that fail with both partners
-
-Two partners that pass with each other and fail with the suspect show a cut, and not which side of it
-is broken. Probes told the sides apart, but a switch can carry those and drop RDMA. An exchange with a
-host that trains would settle it, at the price of a CUDA context on a full GPU, so we did not. Now
-each uplink between the suspect and a partner must be shown to work, by the job or by another
-exchange. With no topology nothing shows that, and the host stays fenced and tries other partners.
-
-## An undated line that is posted again
-
-It is byte for byte what a second fault would post. Convicting on it drained repaired hosts. Queueing
-a diagnosis left a host that had a place to train on for ever, since only idle hosts are tested. It is
-now a record like an NVLink error, which a sound host can leave too: a verdict of `origin`, a plan, and
-a test. A monitor that sends its old log again therefore costs one swap.
+a host that hides its fault fail for ever. Two count if their suspects have exactly one host in
+common, and the first was not put down to another host or a path. Two unrelated faults that pass
+their tests can still single out a sound host that way, within one week.
 
 ## Releases
 

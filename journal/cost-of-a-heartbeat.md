@@ -81,20 +81,3 @@ meet it.
 | Heartbeats by UDP, with a key from the TLS connection | About 5 µs each, by estimate, and no acks. But a full queue drops datagrams, and overload would again look like silence |
 | Each host sends to one coordinator, which forwards whole runs to the others | A fifth of the TLS messages, and the only option that would meet the target on slow machines. A frozen coordinator would hide a fifth of the job until the others asked for it directly. It is the next thing to try |
 | Orders go to each host from a majority, not from all | Two fifths fewer packets at each record. The first copy arrives no sooner |
-
-## At 16,384 hosts
-
-`python -m benchmarks.many_hosts` ran once on each side, on five cores that its hosts shared, in a busy machine. So only CPU time compares.
-
-| | Before | After | Change |
-|---|---|---|---|
-| Calm, where the target is 0.5 core | 0.73, of which fronts 0.50 | 0.78, of which fronts 0.49, under a heavier load | Fronts pass on the bytes that came. Encoding had been 24% of a small sample, and no gain showed |
-| From a restart until all are greeted | 168 s of CPU, in 72 s | 55 s of CPU, in 32 s | Keys are agreed on P-256 |
-| A job-wide stall | 1.5 cores, and its verdict after 50.7 s | | |
-
-A handshake cost its server 2.7 ms. We first suspected the certificates, and leaving out the client's saved only 0.3 ms. A native
-profile showed generic curve arithmetic: this system's OpenSSL prefers P-384. On P-256 it costs 1.0 ms. The price is that a site's
-preference for another group, a post-quantum one included, no longer counts here.
-
-Each of the eight fronts and gateways now needs about 6 s of CPU, so 10 s should hold where each has a core. We have not seen that.
-Half a core is not in reach while every coordinator reads every heartbeat, since that alone is 30 µs at this size.

@@ -34,7 +34,7 @@ The loop steps its own optimizer, so a joiner cannot replay buffered updates.
 |---|---|---|
 | Copy before admission, and replay | None | Needs an optimizer that firstfault steps |
 | Copy before admission, within one step, and ask again if the donor moved on | None | The state is out of date at every boundary, so it never ends |
-| Admit, copy, then compute | The copy: 0.9 s at the main job's size | Nine times the target for a whole fault's mean |
+| Admit, copy, then compute | The copy: 0.9 s at the brief's size | Nine times the target for a whole fault's mean |
 | Admit, copy while the rest compute, and take their sum with zeros | None, if the copy is shorter than the passes | Taken. It drops one more replica-step |
 
 I first planned a seal from the donor, to say that no optimizer step had overlapped the copy. It is

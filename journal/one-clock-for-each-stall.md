@@ -49,4 +49,5 @@ So only six were the product's. Twelve went by a change to the checker, which so
 
 ## What it does not do
 
-It names a dead host at 49 s, and not in 6. [Early verdicts](early-verdicts.md) do that, with the same hold.
+A dead host is still named at 49 s, and not in 6. The hold on early verdicts is what a quicker one needs, but that also
+needs failed knocks as its evidence, and hooks that stay quiet until the plan.

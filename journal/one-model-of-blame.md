@@ -114,5 +114,5 @@ hides, but they have not been read.
 A third of the first large batch's inexact answers had one cause. A twin on a host where something has
 crashed was no control, and where a host serves two replicas the only twin is on that very host.
 
-What was left seemed to have one shape, a host with no agent. [The next search](the-last-wrong-verdicts.md)
+What was left seemed to have one shape, a host with no agent. [The next round](the-last-wrong-verdicts.md)
 found that this was true of a third of it, and has the later batches.

@@ -325,7 +325,7 @@ authors mended all five.
 
 ## For 0.2.0
 
-The checks were read against the project's goals and the rewritten manual. These had no check, and now have one.
+The checks were read against the brief and the rewritten manual. These had no check, and now have one.
 
 | Promise | Check |
 |---|---|
@@ -414,36 +414,3 @@ These are looser, or have another workload, for a cause that holds.
 | Twins' gradients | They are compared bit for bit only within a lineage | Each lineage is still replayed by itself |
 | The example's replay (`959d3b2`) | Double precision, and a lone replica dawdles until its twin is back | The bound fell from 1e-3 to 1e-8, and the rejoin must now come before the last step. A first stage is no longer killed in its reduction |
 | The simulator's `status` check (`51ba6ab` to `1853a08`) | Four allowances, for fenced steps, a restart between two questions, and an unchanged script's guessed step | The check from before them also passes 118 fresh runs. The widest allows three guessed steps throughout a run with frequent pauses |
-
-## After early verdicts and planned moves
-
-**Wrong guess.** We took the audit to be as strict as before, since only a limit of `certificates` had been changed for early verdicts. But it had not been run. `patience` refused every early verdict, and three other things had weakened with no edit at all: a hang ended 10 s after its verdict, and so never reached the stall limit; a release called each planned move off at once; and eight saved fuzzer runs, whose faults follow a verdict, fired them up to 45 s sooner than when they were found.
-
-| Seen, with seed 88101 on a loaded machine | Cause | Outcome |
-|---|---|---|
-| A frozen host was named after 151 s, under a time-out of 10 s | Its probes were 7 s old after 51 s. A prober forgot a host whose kernel answers whenever the coordinators' asks lapsed | The probe now stands until the host answers. The next run named three frozen hosts in 11 to 21 s |
-| One that froze as its ranks started was named after 277 s | The wait of a rank that loads is no evidence, since a starved agent leaves the same | A known issue |
-| A frozen host's only waiter was suspected with it | The reports fit either | `innocence` and `aside` accept that pair alone, if the sound host is only tested |
-| Fuzzer mode `numbers`, seed 881013: a chain gave a twin's result to a host on which it never ran | The twin had been replaced between the comparison and the verdict | A result has its generation, and a replaced twin's is left out of the chain |
-
-By hand, on real processes, the proposer or every coordinator was killed half-way through four evictions and three rollbacks. All 660 steps matched plain PyTorch to 6e-8, only the batches that were to be skipped were missing, and each move cost one replica-step.
-
-## Planned work
-
-The audit knew one job of one size, so planned work had been checked only by hand. A ninth cluster now goes round an eviction, a growth, a rollout, a stop and start, a rollback, a shrinking, and a rollout of code with other gradients. Each request is repeated at once, and an earlier one after each action. A backup is made every 20 s. Coordinators and agents fail all the while, and a host fails in about three actions of five.
-
-Counts of batches cannot show that one was skipped and another doubled, and a replay by PyTorch would make the judge slow. So the script moves a weight 1% towards the mean of `sin(batch + 1)`, and the judge repeats each step in plain arithmetic, to 1e-7.
-
-Seeds 4301 and 4302 had 401 failures, 5 evictions, 9 resizes, 10 rollouts and undos, 4 rollbacks and 23 backups, with no violation. A coordinator was killed during 22 of the 28 actions. One backup was refused, with the reason that its coordinator's ledger was damaged. Earlier runs showed these:
-
-| Seen | Cause |
-|---|---|
-| Two of three rollbacks were refused, though `status` had just listed the step | The coordinator that was asked had restarted 4 s before, and had yet to hear which checkpoints there are. `rollbacks` counts that as a violation |
-| A second job's ranks "started twice" | A wrong guess of the audit's: `TORCHELASTIC_RESTART_COUNT` begins anew with each job |
-| A resize was planned while plans were paused | That is meant, for work that is asked for during the pause. `paused` allows only that |
-
-## Paused deleters
-
-A rank that prunes, thins, clears failed saves, drops an update and gives up its parent was paused before each of its listings and removals. Meanwhile a restart or a rollback loaded, saved and pruned. In 40 such stories, every later restart and rerun read the right bytes, because a lineage links its parent's files.
-
-Within one lineage, `clear_failed` could lose a recorded checkpoint. It saw one as incomplete and was paused, another paused writer then linked the last index, and the first went on to remove the folder. With one checkpoint kept, none was left. The folder's model misses that, since it has one writer for each shard.

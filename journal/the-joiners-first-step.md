@@ -5,7 +5,7 @@
 The driver let a joiner take the others' sum with zeros, in whatever attempt it was waiting in. That
 pauses nobody, and the simulator did it. But a real loop's block has then taken its branches by another
 step's number, so the PyTorch shell ran the block again behind the driver's back, after the whole copy.
-Real survivors waited for that copy, 0.88 s at the main job's size. Every simulated figure left the wait
+Real survivors waited for that copy, 0.88 s at the brief's size. Every simulated figure left the wait
 out, and the exhaustive model checked a protocol that no user ran.
 
 ## The options

@@ -91,12 +91,12 @@ Runs that took over 100 s of real time, or that the batch's time ran out for, ar
 
 | State | First seed | Runs | Failed | Not exact | Innocent | Late |
 |---|---|---|---|---|---|---|
-| Before these fixes | 81024000 | 29,820 | 121 | 47 | 14 | 34 |
+| Before this round | 81024000 | 29,820 | 121 | 47 | 14 | 34 |
 | A stand-in for every dead agent; the wrong loading time; a passing fault in rejoining | 82087000 | 28,112 | 182 | 87 | 82 | 5 |
 | Those two fixed; still a stand-in for every dead agent | 84216000 | 29,999 | 29 | 9 | 1 | 18 |
 | A third of dead agents have no stand-in. Only seeds that draw one, and every eighth other | 88450000 | 19,259 | 34 | 18 | 8 | 10 |
 | A lone waiter can be a suspect. The same choice of seeds | 94010000 | 12,858 | 44 | 18 | 2 | 18 |
-| After these fixes, at `cec5743`. All seeds, and none left out | 96000000 | 30,000 | 23 | 10 | 2 | 11 |
+| The end of the round, at `cec5743`. All seeds, and none left out | 96000000 | 30,000 | 23 | 10 | 2 | 11 |
 
 About a third of the runs in the two batches of chosen seeds had a blind host, against one in fifteen of all
 seeds, so their rates are not comparable with the others.

@@ -1,7 +1,5 @@
 # Trimming the ledger
 
-[A later entry](compacting-the-ledger.md) drops superseded records after all, and replaces the pickles.
-
 ## The problem
 
 Each coordinator held every record in memory, and two of its processes replayed them all at each start.

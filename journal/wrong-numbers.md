@@ -12,7 +12,7 @@ One process's NaN, or a gradient 2^40 times too large, was averaged into every r
 | Drop the attempt, repeat, and commit in the repeat's own block with the kept sum | One extra pass. But the lines after `reduce()` would see another batch's loss and `step.batch` |
 | Drop the attempt, repeat, and run the own batch again | Chosen. Two extra passes, and the block that commits is an ordinary one. The suspect's second result comes free |
 
-So a patrol cost 0.8%, until it [got a common batch](cheap-checks.md).
+So a patrol costs 0.8% and not the 0.4% that one pass would.
 
 ## Where the twins meet
 
@@ -38,7 +38,7 @@ Beside a bare loader no batch can be repeated. I first left the NaN's replica ou
 
 ## A replica that is left alone
 
-That has [an entry of its own](a-replica-that-trains-alone.md), and so has [finding the host](where-an-error-began.md) within a replica.
+Of 180 simulated runs that mixed wrong numbers with a second fault, 17 ended with a wrong state. All had two replicas, and in 16 the sound one was lost, after which the broken one trained on unchecked. A rank that has just lost a test now ends when it finds itself alone, which mended 6 of them by a rollback. In the other 10 the twin was gone before any test had ended, and nothing tells that error from a bad batch.
 
 ## The witness
 
@@ -58,23 +58,8 @@ A floor of 0.001 for 16 bits is enough between processes that chose the same ker
 
 ## The sketch
 
-Signs for every element would need as much memory as the gradient. A row's sign times a column's makes the sums one matrix product. With one vector of row signs, an error that is the same in every row cancels too often, so there are four, with 16 sums each. Norm, peak and sketch together take 23 ms for 100 MB on one core, and the weights' hash 6 ms.
+Signs for every element would need as much memory as the gradient. A row's sign times a column's makes the sums one matrix product. With one vector of row signs, an error that is the same in every row cancels too often, so there are four, with 16 sums each. Norm, peak and sketch together take 23 ms for 100 MB on one core, and the weights' hash 6 ms. No work has gone into that yet.
 
 ## A checksum that was linear
 
 Early sums were checked on a GPU by a wrapping sum of the gradient's bits. Dividing by four lowers each exponent by two, which cancels over 512 elements, so the undivided gradient was averaged. Each word is now keyed by its position and mixed before the sum. No test had reached that line, so the tests now make CPU tensors deny being on the CPU.
-
-## What a script could have caused
-
-A patrol once called a sound host broken. Its process had missed steps, an untracked counter had fallen behind, and that showed only later. So each result now says since which step its process has run, and a `fault` needs the loser and one of the twins that outvoted it to have missed none, or the loser to differ from itself. The second half of that was not in my first draft: two replacements agree with each other, and convicted the one process that still held the state. Tests now choose the eldest twins.
-
-The price is that a replaced replica's lasting, repeatable error is only an `origin` until a diagnosis confirms it. Counting attempts and not steps would be stricter still. But any bad batch makes its testers run more attempts than the rest, and no `fault` would have been left.
-
-## Spikes that were applied
-
-| Case | Options | Chosen |
-|---|---|---|
-| Three odd batches had raised the limit past 10 | Never raise it past 8: with 1% such batches, nearly every step of 1,024 replicas would be held. Or raise it only once spikes hold 0.1% of steps | The second, and the job then says so |
-| Of two replicas, one's bad batch was the measure for the other's error | Flag against the past alone: a script that multiplies its loss by 1,000 would hold about 30 steps, while the past catches up. Or test against the past and the last step | The second, which holds one |
-| A replica was 10 times too large from the first step, which passed for design | Apply it. Or mend it, and let its replacement show whether it is design | The second. Under 8 times it still passes for design, since a swap would harm every job in which one replica adds a term to its loss |
-| Two replicas differed by 5%, and the loop became unverified for good | Park one and diagnose it, which halves a sound job. Or move one to spares, whose witness is the third opinion | The second. With no spare there is no verdict, since an open one would keep a stronger one from being given |

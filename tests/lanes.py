@@ -42,6 +42,5 @@ def pytest_xdist_setupnodes(config, specs):
         return
     is_refused = subprocess.run([*OWN_NETWORK, "true"], capture_output=True).returncode
     for spec, cores in zip(specs, lanes_of(config), strict=True):
-        # Linux shares a core among sessions, and thins a session's weight over all that it uses.
-        pinned = ["setsid", "--wait", "taskset", "-c", ",".join(map(str, cores)), sys.executable]
+        pinned = ["taskset", "-c", ",".join(map(str, cores)), sys.executable]
         spec.python = shlex.join(pinned if is_refused else OWN_NETWORK + pinned)

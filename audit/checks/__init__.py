@@ -11,7 +11,6 @@ from audit.checks import (
     harm,
     ledger,
     members,
-    planned,
     plans,
     progress,
     timing,
@@ -54,12 +53,6 @@ CHECKS: tuple[Callable[[Record], Iterator[str]], ...] = (
     harm.breaker,
     harm.sit_outs,
     harm.unharmed,
-    planned.operations,
-    planned.codes,
-    planned.samples,
-    planned.weights,
-    planned.rollbacks,
-    planned.backups,
     costs.costs,
     progress.status,
     progress.hearing,
@@ -103,15 +96,5 @@ def counts(notes: list[Note]) -> collections.Counter[str]:
     total.update(f"coordinators: {e.record['verb']}" for e in record.typed("Coordinators"))
     total.update(f"behind a trim: {note['disk']} disk" for note in record.of("behind a trim"))
     total["stalls that ended after their verdict"] = len(record.of("stall ended"))
-    total["prepared ranks that no plan adopted"] = len(record.of("never adopted"))
-    total["successors adopted"] = sum(len(e.plan.get("adopted", ())) for e in record.planned)
     total["zombie ranks"] = len(record.of("zombie"))
-    total.update(f"backups: exit status {note['code']}" for note in record.of("backup"))
-    for note in record.of("operation"):
-        name, from_s = f"planned work: {note['rows'][0]['verb']}", note["rows"][0]["wall_ns"] / 1e9
-        amid = [each for each in record.of("failure") if from_s < each["at_s"] < note["at_s"]]
-        total[name] += 1
-        total[f"{name}, with a host's fault"] += any(each["blameworthy"] for each in amid)
-        kills = (each["what"].startswith("coordinator killed") for each in amid)
-        total[f"{name}, with a coordinator's death"] += any(kills)
     return total

@@ -5,7 +5,7 @@ import json
 from collections.abc import Iterator
 
 from audit.checks.record import Record, recurring_ranks
-from audit.checks.timing import NOTED, least_s
+from audit.checks.timing import NOTED, stall_limit_s
 from audit.layout import replicas_at
 
 KILLED = "rank killed"
@@ -17,7 +17,7 @@ def innocence(record: Record) -> Iterator[str]:
     for number, entry in record.incidents.items():
         verdict = entry.record["verdict"]
         broken = {fault["target"] for fault in record.open_faults(entry.at_s)}
-        if innocent := sorted(set(verdict["hosts"]) - broken - record.lone_waiters(entry)):
+        if innocent := sorted(set(verdict["hosts"]) - broken):
             yield f"incident {number} names {innocent}, which had no fault: {verdict['summary']}"
         elif not verdict["hosts"] and not record.stopping_faults(entry.at_s):
             yield f"incident {number} came with nothing broken: {verdict['summary']}"
@@ -110,10 +110,10 @@ def certificates(record: Record) -> Iterator[str]:
         for finding in (f for f in ruling.record["verdict"]["findings"] if f["hosts"]):
             if not any(link["host"] in finding["hosts"] for link in finding["chain"]):
                 yield f"incident {number} names {finding['hosts']} with no chain that shows them"
-            window_s = least_s(record, finding, 45 if finding.get("early") else 50)
+            least_s = min(stall_limit_s(record), 45 if finding.get("early") else 50)
             if not (proof := finding.get("proof")):
                 yield f"incident {number} names {finding['hosts']} with no proof"
-            elif finding["rule"] in TIMED and proof.get("window_s", 0) < window_s:
+            elif finding["rule"] in TIMED and proof.get("window_s", 0) < least_s:
                 yield f"incident {number} proves only {proof.get('window_s', 0)} s"
 
 

@@ -1,12 +1,16 @@
 """Promise 3: ranks start only by a plan, and those that were replaced never act again."""
 
 import collections
-import itertools
 import math
 from collections.abc import Iterator
 
 from audit.checks.record import Record
 from audit.layout import replica_of
+
+
+def _lineage(record: Record, epoch: int) -> int:
+    full = [entry.plan["epoch"] for entry in record.planned if entry.plan["scope"] == "full"]
+    return max((e for e in full if e <= epoch), default=0)
 
 
 def _replaced_in(record: Record, rank: int, generation: int) -> float:
@@ -43,16 +47,14 @@ def fencing(record: Record) -> Iterator[str]:
     """
     if record.job and not record.job["elastic"]:
         yield from _steps_after_a_restart(record)
-    for note in (each for each in record.of("never adopted") if each["steps"]):
-        yield f"no plan adopted the process that wrote {note['log']}, and yet it applied a step"
     first_step: dict[int, int] = {}
     last = {}
     for note in record.of("step") if record.job else ():
         first_step[note["epoch"]] = min(note["step"], first_step.get(note["epoch"], note["step"]))
         last[note["rank"], note["generation"]] = note
     for (rank, generation), note in last.items():
-        fence, lineage = _replaced_in(record, rank, generation), record.lineage(generation)
-        later = [s for e, s in first_step.items() if e >= fence and record.lineage(e) == lineage]
+        fence, lineage = _replaced_in(record, rank, generation), _lineage(record, generation)
+        later = [s for e, s in first_step.items() if e >= fence and _lineage(record, e) == lineage]
         if note["epoch"] >= fence or note["step"] > min(later, default=math.inf):
             yield (
                 f"rank {rank} of generation {generation}, replaced in epoch {fence}, "
@@ -74,7 +76,7 @@ def _steps_after_a_restart(record: Record) -> Iterator[str]:
 def state(record: Record) -> Iterator[str]:
     """All ranks agree on how much data each step used, and twins end with equal state."""
     batches = collections.defaultdict(set)
-    lineages = {g: record.lineage(g) for g in {n["generation"] for n in record.of("step")}}
+    lineages = {g: _lineage(record, g) for g in {n["generation"] for n in record.of("step")}}
     for note in record.of("step"):
         # An unchanged script is deterministic, so even a restart must come to the same state.
         lineage = lineages[note["generation"]] if record.job.get("elastic") else 0
@@ -88,12 +90,6 @@ def state(record: Record) -> Iterator[str]:
     for rank, generation, step in (key for key, times in applied.items() if times > 1):
         yield f"rank {rank} of generation {generation} applied step {step} twice"
     for stage in range(record.job["pp"]) if record.of("finished") and record.job["elastic"] else ():
-        firsts = [0, *(entry.plan["epoch"] for entry in record.typed("Begin")[1:]), math.inf]
-        for first, end in itertools.pairwise(firsts):  # each job's epochs
-            ours = (note for note in record.of("digest") if first <= note["generation"] < end)
-            states = [tuple(note["state"]) for note in ours if note["stage"] == stage]
-            size = [record.job["dp"], *(e.size for e in record.planned if e.plan["epoch"] < end)][
-                -1
-            ]
-            if len(set(states)) != 1 or len(states) != size:
-                yield f"the twins of stage {stage} end as {states}"
+        states = [tuple(n["state"]) for n in record.of("digest") if n["stage"] == stage]
+        if len(set(states)) != 1 or len(states) != record.job["dp"]:
+            yield f"the twins of stage {stage} end as {states}"

@@ -76,9 +76,7 @@ def aside(record: Record) -> Iterator[str]:
             if not (ruling := record.incidents.get(closing["incident"])):
                 continue
             faults = {fault["target"]: fault["what"] for fault in record.named_faults(ruling)}
-            tested = {h for h, why in closing["aside"].items() if why["standing"] == "suspect"}
-            against = closing["aside"].keys() - (tested & record.lone_waiters(ruling))
-            if sound := sorted({*against, *closing["struck"]} - faults.keys()):
+            if sound := sorted({*closing["aside"], *closing["struck"]} - faults.keys()):
                 yield f"incident {closing['incident']} acts against sound hosts: {sound}"
             strikes.update(closing["struck"])
             findings = ruling.record["verdict"]["findings"]

@@ -4,11 +4,7 @@ import collections
 from collections.abc import Iterator
 
 from audit.checks.record import Entry, Record, recurring_ranks
-from audit.checks.timing import NOTED
 from audit.layout import replica_of, replicas_at
-
-PLANNED_WORK = ("resize", "rollout", "script")  # The last takes back a canary that differs.
-POSTED = {"fatal record from a monitor", "fatal record on a spare, posted"}
 
 
 def _verdicts(record: Record, entry: Entry) -> list[dict]:
@@ -27,37 +23,6 @@ def _dependents(record: Record, entry: Entry) -> set[int]:
     ranks = [rank for verdict in _verdicts(record, entry) for rank in recurring_ranks(verdict)]
     followed = {replica_of(record.job, rank) for rank in ranks}
     return followed.union(*(replicas_at(record.job, place) for place in held))
-
-
-def _evicted(record: Record, entry: Entry) -> set[int]:
-    """The replicas on hosts that were evicted earlier, and have trained on until their move."""
-    hosts: set[str] = set()
-    for earlier in record.entries[: entry.slot]:
-        if earlier.record["type"] == "Evict":
-            hosts.update(earlier.record["hosts"])
-        elif earlier.record["type"] == "Release" and not earlier.record.get("automatic"):
-            hosts.difference_update(earlier.record["hosts"])
-    held = (place for place, host in enumerate(entry.before) if host in hosts)
-    return {replica for place in held for replica in replicas_at(record.job, place)}
-
-
-def _asked_for(record: Record, entry: Entry) -> set[int]:
-    """The replicas that a resize adds or removes, or those that a rollout has yet to move."""
-    earlier, plan = record.entries[: entry.slot], entry.plan
-    kind = "Resize" if plan["trigger"] == "resize" else "Rollout"
-    asked = [each for each in earlier if each.record["type"] == kind]
-    if not asked:
-        return set()
-    if plan["trigger"] == "resize":
-        is_wanted = asked[-1].record["size"] == entry.size
-        return set(range(*sorted((earlier[-1].size, entry.size)))) if is_wanted else set()
-    if plan["trigger"] == "script":
-        script = asked[-1].record.get("code", {}).get("script", "")
-        return {entry.size - 1} if script.rpartition("/")[2].startswith("other") else set()
-    moves = (
-        each.plan for each in earlier[asked[-1].slot :] if each.plan.get("trigger") == "rollout"
-    )
-    return set(range(entry.size)).difference(*(each["replicas"] for each in moves))
 
 
 def _walk(record: Record) -> Iterator[tuple[Entry, set[int], set[int]]]:
@@ -92,10 +57,6 @@ def scope(record: Record) -> Iterator[str]:
             continue
         needed = _dependents(record, entry)
         allowed = {"refill": parked, "stalled_healing": healing}.get(plan["trigger"], needed)
-        if plan["trigger"] == "eviction":
-            allowed = allowed | _evicted(record, entry)
-        elif plan["trigger"] in PLANNED_WORK:
-            allowed = _asked_for(record, entry)
         touched = set(plan["replicas"]) | set(plan["parked"]) - parked
         moved = {r for place in plan["moves"] for r in replicas_at(record.job, int(place))}
         if extra := (touched | moved - parked) - allowed:
@@ -108,7 +69,7 @@ def escalation(record: Record) -> Iterator[str]:
     """A full restart is marked as one, and has a true reason. An unchanged script has no other."""
     asked = [note["body"]["request_id"] for note in record.of("action")]
     for entry, parked, healing in _walk(record):
-        plan, everyone = entry.plan, set(range(entry.size))
+        plan, everyone = entry.plan, set(range(record.job["dp"]))
         if plan["scope"] != "full":
             if not record.job["elastic"] or set(plan["replicas"]) == everyone:
                 yield f"epoch {plan['epoch']} is a full restart, and is not marked as one"
@@ -128,25 +89,10 @@ def escalation(record: Record) -> Iterator[str]:
             yield f"epoch {plan['epoch']} restarts everything without cause: {plan['escalation']}"
 
 
-def _cleared_by_test(record: Record, entry: Entry) -> Iterator[str]:
-    """Those that pass here, with nothing since their release but posts of a line from before it."""
-    for host, conclusion in entry.record.get("conclusions", {}).items():
-        acts = (e for e in record.entries[: entry.slot] if e.record["type"] in ("Release", "Evict"))
-        last = [e for e in acts if host in e.record["hosts"]][-1:]
-        if conclusion["outcome"] != "passed" or [e.record["type"] for e in last] != ["Release"]:
-            continue
-        fatal = [f for f in record.of("failure") if f["target"] == host and "fatal" in f["what"]]
-        before = {f["what"] for f in fatal if f["at_s"] < last[0].at_s}
-        since = {f["what"] for f in fatal if last[0].at_s < f["at_s"] < entry.at_s}
-        if before - {NOTED} and since and since <= POSTED:
-            yield host
-
-
 def places(record: Record) -> Iterator[str]:
     """No host holds two places, and none with broken hardware gets one until it is released."""
     aside: set[str] = set()
     for entry in record.entries:
-        aside.difference_update(_cleared_by_test(record, entry))
         if entry.record["type"] == "Release":
             aside -= set(entry.record["hosts"])
         for finding in entry.record.get("verdict", {}).get("findings", ()):
@@ -172,7 +118,6 @@ def barred(record: Record) -> Iterator[str]:
     against: set[str] = set()
     for entry in record.entries:
         kind = entry.record["type"]
-        against.difference_update(_cleared_by_test(record, entry))
         if kind == "Release":
             against -= set(entry.record["hosts"])
         elif kind == "Evict":
@@ -213,11 +158,9 @@ def restores(record: Record) -> Iterator[str]:
     recorded = 0
     for entry in record.entries if record.job.get("elastic") else ():
         if entry.record["type"] == "Checkpointed":
-            _, recorded, *_ = entry.record["checkpoint"]
+            _, recorded = entry.record["checkpoint"]
         elif entry.plan and entry.plan["scope"] == "full":
-            epoch, (_, step, *_) = entry.plan["epoch"], entry.plan["restore"] or (0, 0)
-            if back := entry.plan.get("rollback"):
-                recorded = step = back["step"]
+            epoch, (_, step) = entry.plan["epoch"], entry.plan["restore"] or (0, 0)
             if step < recorded:
                 yield f"epoch {epoch} loads step {step}, though the ledger holds step {recorded}"
             steps = [n["step"] for n in record.of("step") if n["generation"] == epoch]
@@ -230,11 +173,9 @@ def restores(record: Record) -> Iterator[str]:
 
 
 def paused(record: Record) -> Iterator[str]:
-    """While plans are paused, only an operator makes one, or work that was asked for in a pause."""
-    held, allowed = False, ("operator", "eviction")
+    """While plans are paused, only an operator makes one."""
+    held = False
     for entry in record.entries:
         held = {"Pause": True, "Resume": False}.get(entry.record["type"], held)
-        if entry.record["type"] in ("Resize", "Rollout"):
-            allowed = ("operator", "eviction") + PLANNED_WORK * held
-        if held and entry.plan and entry.plan["trigger"] not in allowed:
+        if held and entry.plan and entry.plan["trigger"] not in ("operator", "eviction"):
             yield f"epoch {entry.plan['epoch']} opened while plans were paused"

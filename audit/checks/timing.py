@@ -1,28 +1,21 @@
-"""A verdict comes within a minute but never before its limit, and its plan when it is due."""
+"""A verdict comes within a minute but never before the stall limit, and its plan when it is due."""
 
 from collections.abc import Iterator
 
-from audit.checks.record import FREEZES, Record
+from audit.checks.record import Record
 from audit.history import Note
 from audit.layout import replica_of, replicas_at
 
 DEADLINE_S = 60.0
 MAX_STALL_LIMIT_S = 50.0
-EARLY_S = {"outage": 3.0, "stop": 10.0}  # by the shape of the proof
 # A host that is cut off and then paused within three heartbeats is timed from the cut.
 CUT_S = 1.5
-STALLS = ("rank hung", *FREEZES)
+STALLS = ("rank hung", "host frozen, then a zombie", "host dead")
 NOTED = "fatal record of another GPU"
 
 
 def stall_limit_s(record: Record) -> float:
     return min(record.job["timing"]["collective_timeout_s"], MAX_STALL_LIMIT_S)
-
-
-def least_s(record: Record, finding: dict, otherwise_s: float = MAX_STALL_LIMIT_S) -> float:
-    """For how long a root must have been stopped before this finding may name it."""
-    shape = (finding.get("proof") or {}).get("shape", "") if finding.get("early") else ""
-    return min(stall_limit_s(record), EARLY_S.get(shape, otherwise_s))
 
 
 def _answered_s(record: Record, fault: Note) -> float | None:
@@ -54,24 +47,16 @@ def deadline(record: Record) -> Iterator[str]:
 
 
 def patience(record: Record) -> Iterator[str]:
-    """Nobody is named for a stall under its limit, which runs from the last move.
+    """Nobody is blamed for a stall under the limit, which runs from the last move.
 
-    An early verdict has a shorter limit, but leads to no plan or page before the stall limit.
     After an earlier fault the last move may be old, so only an episode's first fault is timed.
     """
     for number, ruling in record.incidents.items():
-        first = record.stopping_faults(ruling.at_s)[:1]
+        timing, first = record.job["timing"], record.stopping_faults(ruling.at_s)[:1]
+        limit_s = stall_limit_s(record)
         for fault in (f for f in record.named_faults(ruling) if f in first and f["what"] in STALLS):
-            host, slack_s = fault["target"], record.job["timing"]["step_s"] + CUT_S
-            findings = (f for f in ruling.record["verdict"]["findings"] if host in f["hosts"])
-            took_s = ruling.at_s - fault["at_s"]
-            if any(took_s < least_s(record, each) - slack_s for each in findings):
-                yield f"incident {number} blames {host} for a stall of {took_s:.1f} s"
-            pages = [e for e in record.typed("Lasted") if number in e.record["incidents"]]
-            plans = (e for e in record.planned if e.plan["trigger"] == "failure")
-            for entry in pages + [e for e in plans if e.plan["incidents"] == [number]]:
-                if (took_s := entry.at_s - fault["at_s"]) < stall_limit_s(record) - slack_s:
-                    yield f"slot {entry.slot} acts on {host} after only {took_s:.1f} s"
+            if (took_s := ruling.at_s - fault["at_s"]) < limit_s - timing["step_s"] - CUT_S:
+                yield f"incident {number} blames {fault['target']} for a stall of {took_s:.1f} s"
 
 
 def promptness(record: Record) -> Iterator[str]:

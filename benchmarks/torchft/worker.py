@@ -24,7 +24,6 @@ if layers := int(os.environ["LAYERS"]):  # each has 50 MB of state under AdamW
 else:
     model = nn.Sequential(nn.Linear(256, 160), nn.ReLU(), nn.Linear(160, 256))
 optimizer = torch.optim.AdamW(model.parameters(), fused=True)
-torch.manual_seed(1 + replica)
 
 
 def compute(forward):

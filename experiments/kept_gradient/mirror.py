@@ -13,8 +13,9 @@ def mirror(reduce=lambda tensor: None) -> Group:
     backend = SimpleNamespace(
         home=lambda device: device,
         reduce=lambda tensor: done(reduce(tensor)),
-        messages=SimpleNamespace(combine=lambda data, merge: merge([data, data])),
+        gather=lambda whole, part: done(whole.copy_(part.expand_as(whole))),
         abort=done,
+        break_calls=done,
         close=done,
     )
     has_formed = threading.Event()

@@ -21,7 +21,6 @@ from firstfault.rank.numbers.measures import distances
 from firstfault.torch.checks.sketches import measure
 
 ROWS, LENGTH = 4, 32
-DRAWN_STEPS = 20_000
 
 
 class ByteModel(nn.Module):
@@ -119,11 +118,6 @@ def report(norms, peaks, spikes, quiet):
             for a in (norms, peaks)
         ]
         print(f"as {pooled} replicas: {len(held(*dealt)[0])} of {count} steps held")
-    pools = [each[steps // 4 :].reshape(-1, tensors) for each in (norms, peaks)]
-    for size in (8, 1024):  # which shows no batch that is odder than the run's oddest
-        drawn = np.random.default_rng(0).integers(len(pools[0]), size=(DRAWN_STEPS, size))
-        count = len(held(*(map(each.__getitem__, drawn) for each in pools))[0])
-        print(f"drawn again for {size} replicas: {count} of {DRAWN_STEPS} steps held")
     caught = 0
     for step, (spike, history) in enumerate(zip(spikes, histories, strict=True)):
         rows = np.vstack([norms[step, :-1], spike[0]]), np.vstack([peaks[step, :-1], spike[1]])

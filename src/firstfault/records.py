@@ -6,9 +6,7 @@ import msgspec
 from msgspec import Struct
 
 from firstfault.attribution.verdict import Cleared, Link, Verdict
-from firstfault.job.code import Code
 from firstfault.job.diagnosis import Conclusion, TestResult
-from firstfault.job.rollback import Rollback
 from firstfault.job.spec import Job
 from firstfault.job.view import Checkpoint
 from firstfault.wire.members import Location, Members
@@ -24,10 +22,7 @@ Escalation = Literal[
     "operator",
 ]
 How = Literal["resumed", "replaced", "confirmed", "ended"]
-Trigger = Literal[
-    "failure", "refill", "eviction", "stalled_healing", "operator", "script", "resize", "rollout"
-]
-Turn = Literal["begin", "pause", "resume", "accept", "undo"]
+Trigger = Literal["failure", "refill", "eviction", "stalled_healing", "operator", "script"]
 ASKED_FOR: tuple[Trigger, ...] = ("operator", "script")  # these count towards no limit on restarts
 
 
@@ -81,10 +76,6 @@ class Plan(Struct, frozen=True, kw_only=True):
     or_later: bool = False
     ended: dict[str, int] = {}  # host -> the generation below which all its ranks had
     finished: tuple[int, ...] = ()  # those of `replicas` whose scripts had all run to their end
-    adopted: tuple[int, ...] = ()  # those whose prepared processes get this plan's generation
-    switched: tuple[int, ...] = ()  # those of these that are ready, and join the step in flight
-    rollback: Rollback | None = None  # loaded in place of `restore`
-    size: int = 0  # the job's replicas from now on, if that changes
 
 
 class _Record(Struct, frozen=True, kw_only=True, tag=True):
@@ -100,8 +91,6 @@ class Begin(_Record, frozen=True):
     parked: tuple[int, ...] = ()
     fresh: bool = False  # from step 0, whatever the checkpoint folder holds
     command: str = ""  # the digest of the one that the operator's file gave
-    size: int = 0  # its replicas, if it goes on from a job that was resized
-    code: Code | None = None  # likewise, if a rollout had changed that
 
 
 class Reading(Struct, frozen=True, array_like=True):
@@ -141,31 +130,8 @@ class Replan(_Record, frozen=True):
     plan: Plan
 
 
-class Prepare(_Record, frozen=True):
-    """Reserves spares, and starts these replicas' successors there. It is no plan."""
-
-    replicas: tuple[int, ...]
-    moves: dict[int, str]  # every place of theirs -> its spare
-    reason: str
-    updates: bool = False  # it is for a rollout, so they run the new code
-
-
-class Unprepare(_Record, frozen=True):
-    """Ends these replicas' successors, and frees their spares."""
-
-    replicas: tuple[int, ...]
-    reason: str
-    failed: tuple[str, ...] = ()  # spares on which they did not get ready. Nobody is blamed
-
-
 class Dismiss(_Record, frozen=True):
     """The root moved again before any plan was due, so these incidents close as resumed."""
-
-    incidents: tuple[int, ...]
-
-
-class Lasted(_Record, frozen=True):
-    """The trouble of these early verdicts has reached the stall limit, and their plan must wait."""
 
     incidents: tuple[int, ...]
 
@@ -272,8 +238,6 @@ class Checkpointed(_Record, frozen=True):
 
     checkpoint: Checkpoint
     folder: int = 0  # a hash of the folder's path
-    # Nothing else was under way, so this entry leaves no trace if the next is transient too.
-    is_transient: bool = False
 
 
 class AddSpares(_Record, frozen=True):
@@ -290,7 +254,6 @@ class Release(_Record, frozen=True):
     incident: int | None = None  # if given, only its verdict is withdrawn
     work_ratio: float = 0.0  # how many times slower than its twins the next host in its place was
     unrecorded: tuple[str, ...] = ()  # those of which no fatal record was known
-    eviction: str = ""  # if given, only the evictions for this reason are lifted
 
 
 class Pause(_Record, frozen=True):
@@ -338,24 +301,6 @@ class Evict(_Record, frozen=True):
     hosts: tuple[str, ...]
     reason: str = ""
     plan: Plan | None = None
-    # Those that the plan leaves in their places train on while successors are prepared. The
-    # decider keeps this only if one can be.
-    prepares: bool = False
-
-
-class Resize(_Record, frozen=True):
-    """The job is to have so many replicas. A later plan gives it them."""
-
-    size: int
-    reason: str = ""
-
-
-class Rollout(_Record, frozen=True):
-    """A rollout begins, or takes another turn. Later plans move the replicas."""
-
-    turn: Turn
-    reason: str = ""
-    code: Code = Code()  # that it begins. Its number will be `slot`
 
 
 class Coordinators(_Record, frozen=True):
@@ -377,19 +322,17 @@ class FullRestart(_Record, frozen=True):
     """An operator's request, which is recorded as a Replan."""
 
     reason: str
-    rollback: Rollback | None = None
 
 
 Record = (
     Begin | Ruling | Replan | Dismiss | SitOut | Regroup | Admit | Healed | Checkpointed
     | AddSpares | Release | Pause | Resume | Stop | End | Note | Evict | Close | Return
     | SetAside | Rescue | FollowUp | Coordinators | RemoveSpares
-    | Prepare | Unprepare | Resize | Rollout
-    | QueueDiagnosis | Diagnose | Diagnosed | Finished | ClockSet | Lasted
+    | QueueDiagnosis | Diagnose | Diagnosed | Finished | ClockSet
 )  # fmt: skip
 Request = (
     Begin | AddSpares | Release | Pause | Resume | StopJob | Note | Evict | FullRestart | FollowUp
-    | Coordinators | RemoveSpares | QueueDiagnosis | Resize | Rollout
+    | Coordinators | RemoveSpares | QueueDiagnosis
 )  # fmt: skip
 
 

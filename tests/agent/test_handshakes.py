@@ -8,18 +8,12 @@ from unittest.mock import Mock
 
 import uvloop
 
-from firstfault.agent.core.contract import Datagram
 from firstfault.agent.core.handshakes import Handshaker
-from firstfault.agent.core.probes import MIN_PINGS
 from firstfault.agent.shell.datagrams import HANDSHAKE_WAIT_S, ProbeSocket
 from firstfault.agent.shell.names import Names
-from firstfault.agent.shell.setup import Seams
 from firstfault.config.cluster import Config
 from firstfault.config.loading import validate
-from firstfault.effects import Broadcast
 from firstfault.job.spec import CAUTIOUS_TIMING
-from firstfault.wire.messages import Ask, Heartbeat
-from tests.agent.test_host import cluster_in
 
 
 def handshake_until(end_s, answering, stalled_s=0.0):
@@ -121,20 +115,3 @@ def test_a_handshake_for_which_this_host_has_no_port_is_no_miss(tmp_path, monkey
         handshake()
 
     assert handshake_with_a_listener(tmp_path, out_of_ports) == ["unsent"]
-
-
-def test_a_live_kernel_is_not_silent_to_an_agent_whose_shared_loop_never_turns(tmp_path):
-    """Its neighbours' work fills the turn, in which it still gets messages of its own."""
-
-    async def scenario():
-        async with cluster_in(tmp_path) as cluster:
-            effects = []
-            agent = await cluster.start("h0", seams=Seams(observe=effects.append))
-            await cluster.start("h1")
-            while sum(isinstance(each, Datagram) for each in effects) < 2 * MIN_PINGS:
-                agent._on_message("c0", Ask(probe=("h1",)))
-                time.sleep(0.01)
-            sent = (each.message for each in effects if isinstance(each, Broadcast))
-            return [probe for each in sent if isinstance(each, Heartbeat) for probe in each.probes]
-
-    assert uvloop.run(scenario()) == []

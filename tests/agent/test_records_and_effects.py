@@ -43,11 +43,6 @@ OTHERS_DEVICES = """
                 XID + "79, pid='<unknown>', name=<unknown>, GPU has fallen off the bus.",
             )
 """
-UNTIL_STOPPED = """
-        while True:
-            dist.all_reduce(torch.ones(1))
-            time.sleep(0.1)
-"""
 LOST_GPU = """
         stall(here)
         if here:
@@ -95,7 +90,7 @@ def test_a_dead_device_that_no_rank_needs_ends_no_job(run, tmp_path, nodes, rank
 
 def test_a_record_of_a_ranks_own_gpu_needs_no_effect(run, tmp_path, monkeypatch):
     monkeypatch.setenv("FIRSTFAULT_GPU", "0000:3b:00.0")
-    verdict = first_verdict(start(run, tmp_path, OTHERS_DEVICES + UNTIL_STOPPED, 2))
+    verdict = first_verdict(start(run, tmp_path, OTHERS_DEVICES, 2))
     assert "attributed node1:" in verdict and "gpu_off_bus" in verdict
 
 

@@ -84,7 +84,7 @@ def test_a_used_port_counts_again_if_a_group_that_has_not_gone_on_stalls(
     driver.block(0, pending=(Op({"dp": "dp@0:4:2", "pp": "pp@0>2"}[label], 21, "all_reduce"),))
     driver.wait(3)
     assert is_down(driver) == down
-    assert (driver.snapshots()[-1].port_down_s or 0) < 3.001  # it is timed from the stall
+    assert (driver.snapshots()[-1].port_down_s or 0) <= 3  # it is timed from the stall
 
 
 def test_losses_are_reported_unasked_as_they_begin_and_end():

@@ -33,8 +33,8 @@ def test_an_unproven_record_is_told_at_once_and_convicts_nobody(host, line):
 
 @pytest.mark.parametrize("line", [UNKNOWN_XID, READ_ONLY, *SHARED])
 def test_nor_does_it_when_it_is_posted(line):
-    events = posting.events(Posted(id="a", host="h0", lines=(line,)), 0, 1, 0)
-    assert {(event.role == "benign", event.fault) for event in events} == {(False, None)}
+    (event,) = posting.events(Posted(id="a", host="h0", lines=(line,)), 0, 1, 0)
+    assert event.role != "benign" and event.fault is None
 
 
 def test_a_shared_file_systems_errors_leave_the_first_symptom_to_a_rank():

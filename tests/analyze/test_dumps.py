@@ -36,7 +36,7 @@ def save(folder, dumps):
         (folder / f"trace_{rank}").write_bytes(pickle.dumps(dump))
 
 
-@pytest.mark.skipif(not NVIDIA.exists(), reason="the sample dumps are absent")
+@pytest.mark.skipif(not NVIDIA.exists(), reason="../shared/flight-recorder is absent")
 def test_nvidias_real_dumps():
     for truth in sorted(NVIDIA.glob("*/fault_injection.log")):
         ranks = [int(rank) for rank in re.findall(r"^Rank (\d+)", truth.read_text(), re.MULTILINE)]

@@ -37,7 +37,7 @@ def bystander(incident):
     return next(rank for rank in incident.text if incident.host(rank) not in incident.culprits)
 
 
-@pytest.mark.skipif(not FIELD.exists(), reason="the sample logs are absent")
+@pytest.mark.skipif(not FIELD.exists(), reason="../shared/field is absent")
 @pytest.mark.parametrize("with_job_file", [True, False])
 def test_the_field_incidents(tmp_path, with_job_file):
     for folder in sorted(FIELD.iterdir()):
@@ -48,7 +48,7 @@ def test_the_field_incidents(tmp_path, with_job_file):
         assert answer in expected["acceptable"], folder.name
 
 
-@pytest.mark.skipif(not FIELD.exists(), reason="the sample logs are absent")
+@pytest.mark.skipif(not FIELD.exists(), reason="../shared/field is absent")
 def test_bootstrap_lines_tie_a_peers_address_to_its_host():
     events = analyze(FIELD / "link-both-ends").bundle.events
     paths = {(event.host, event.peer) for event in events if event.role == "link"}

@@ -7,7 +7,6 @@ from firstfault.attribution.rules import attribute
 from firstfault.evidence.events import Event, Fault
 from firstfault.evidence.positions import Op, Position, Probe, Snapshot
 from firstfault.job.spec import Job, Timing
-from firstfault.job.switches import regular
 from firstfault.job.view import View
 
 LONG, SHORT = 6.1, 5.4  # just past the 6 s time-out, and 90% of it
@@ -26,14 +25,7 @@ class Scene:
     def __init__(self, timeout_s=6.0):
         hosts = tuple(f"h{n}" for n in range(6))
         timing = Timing(step_s=1.0, collective_timeout_s=timeout_s)
-        self.job = Job(
-            pp=2,
-            dp=3,
-            ranks_per_host=1,
-            hosts=hosts,
-            switches=regular([hosts], 2, None),
-            timing=timing,
-        )
+        self.job = Job(pp=2, dp=3, ranks_per_host=1, hosts=hosts, hosts_per_rack=2, timing=timing)
         self.view = View()
         self.events, self.silences = [], []
         self._seq = count(1)

@@ -43,7 +43,7 @@ def test_a_rack_without_its_uplink_is_named_and_nobody_else():
     scene = stalled(RACK, REST)
     assert scene.answer() == ("attributed", "h0", "h1")
     assert [claim.hosts for claim in examine(scene.bundle()).drafts] == [("h0", "h1")]
-    assert "under rack0" in scene.verdict().summary
+    assert "rack 0" in scene.verdict().summary
 
 
 def test_a_rack_is_not_named_before_the_limit():
@@ -328,14 +328,3 @@ def test_a_joiner_does_not_excuse_a_frozen_donor():
     for rank in (0, 4):
         scene.report(rank, state="ready", probes={"h2": ("silent", LONG)})
     assert scene.answer() == ("attributed", "h2")
-
-
-@pytest.mark.parametrize(("silent_s", "is_named"), [(1.5 * LONG, False), (2.1 * LONG, True)])
-def test_the_only_replica_that_waits_for_two_mute_ones_first_gets_to_go_on(silent_s, is_named):
-    scene, probes = Scene(), dict.fromkeys(("h2", "h4"), ("silent", silent_s))
-    for rank in (2, 4):
-        scene.silence(rank, silent_s, kernel_answers=True)
-    scene.report(5, recv(4, 5))
-    for rank in (0, 1):
-        scene.report(rank, dp(rank), probes=probes)
-    assert ("h0" in (scene.answer() or ())) == is_named

@@ -3,9 +3,9 @@
 import pytest
 
 from firstfault.attribution.bundle import Bundle
-from firstfault.attribution.rules import attribute, examine
+from firstfault.attribution.rules import attribute
 from firstfault.evidence.events import Event
-from firstfault.evidence.positions import Op, Position, Snapshot
+from firstfault.evidence.positions import Position, Snapshot
 from firstfault.job.spec import Job
 from firstfault.job.view import View
 
@@ -25,18 +25,3 @@ def test_hosts_that_stop_at_different_points(stopped, named):
 
     events = tuple(map(report, range(HOSTS)))
     assert len(attribute(Bundle(job=job, views=(View(),), events=events)).hosts) == named
-
-
-@pytest.mark.parametrize(("waiting", "probing"), [(32, 32), (33, 0)])
-def test_a_backlog_of_reports_sets_off_no_probes(waiting, probing):
-    job = Job(pp=2, dp=HOSTS // 2, ranks_per_host=1, hosts=tuple(f"h{n}" for n in range(HOSTS)))
-
-    def report(rank):
-        receive = Op(f"pp@{rank + 1}>{rank}", 1, "recv")
-        shot = Snapshot(0, 99.0, (Position(rank, 0, 0, 5, 1, "running", (receive,), {}, 2.0),))
-        return Event(
-            f"h{rank}", 1, "urgent", 1, 1, 1, 0, 0, 1, "report", "stall", "", snapshot=shot
-        )
-
-    events = tuple(map(report, range(0, 2 * waiting, 2)))
-    assert len(examine(Bundle(job=job, views=(View(),), events=events)).needs.probes) == probing

@@ -328,7 +328,7 @@ def test_a_rack_that_falls_silent_shares_one_verdict(scene):
     assert scene.answer() is None
     scene.silences.pop(), scene.silence(3)
     assert scene.answer() == ("attributed", "h2", "h3")
-    assert "under rack1" in scene.verdict().summary and scene.verdict().switches == ("rack1",)
+    assert "rack 1" in scene.verdict().summary and scene.verdict().switches == ("rack1",)
 
 
 def stuck_receive(scene, probe, **more):
@@ -456,8 +456,6 @@ def test_a_rank_that_timed_out_on_an_open_path_is_a_root(scene, waited_s, open_s
 def test_a_host_that_woke_too_late_is_blamed(scene):
     scene.report(2, dp(0), still_s=2.0, outage=Outage("paused", 9.0))
     scene.report(3, recv(2, 3), state="failed", noticed=True)
-    assert scene.answer() is None  # only its agent may have slept
-    scene.report(0, dp(0), still_s=2.0, probes={"h2": ("answered", 0.5, True)})
     assert scene.answer() == ("attributed", "h2")
 
 
@@ -491,14 +489,6 @@ def test_a_rank_alone_in_a_cycle_is_blamed(scene):
     scene.report(0, dp(0)), scene.report(4, dp(0))
     scene.report(2, Op("other@0:6:2", 1, "barrier"))
     assert scene.answer() == ("attributed", "h2")
-
-
-@pytest.mark.parametrize(("peers", "is_a_cycle"), [("0,1,2", False), ("0,1", True)])
-def test_batches_close_no_cycle_while_one_may_wait_for_a_rank_outside(scene, peers, is_a_cycle):
-    scene.report(0, Op("peers-of-0@0,1", 82, "batch"))
-    scene.report(1, Op(f"peers-of-1@{peers}", 81, "batch"))
-    scene.report(2, still_s=0.0)
-    assert (scene.answer() is not None) == is_a_cycle
 
 
 def test_independent_ends_explain_only_their_own_waiters(scene):

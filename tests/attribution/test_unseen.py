@@ -144,19 +144,12 @@ def test_a_prober_that_reaches_nobody_is_no_witness_though_nobody_says_so():
 
 
 @pytest.mark.parametrize(
-    ("host", "odd", "this_job", "named"),
-    [
-        ("h2", 2, True, ("h2",)),
-        ("h2", 2, False, ("h0", "h2", "h4")),
-        ("h0", 0, True, ("h0", "h2", "h4")),
-        ("s0", 2, True, ("h2",)),  # or a bug in that rank's code would move its replica for ever
-    ],
+    ("host", "this_job", "named"),
+    [("h2", True, ("h2",)), ("h2", False, ("h0", "h2", "h4")), ("h0", True, ("h0", "h2", "h4"))],
 )
-def test_a_host_that_is_the_odd_one_again_after_a_restart_is_named_alone(
-    host, odd, this_job, named
-):
+def test_a_host_that_is_the_odd_one_again_after_a_restart_is_named_alone(host, this_job, named):
     scene = Scene()
     for rank, name in ((0, "all_reduce"), (2, "broadcast"), (4, "all_reduce")):
         scene.report(rank, dp(0, name), familiar=False)
-    earlier = Precedent(1, Failure(host, odd, "mismatch", 8, 5, -1, False, False), this_job, False)
+    earlier = Precedent(1, Failure(host, 2, "mismatch", 8, 5, -1, False, False), this_job, False)
     assert scene.verdict(precedents=(earlier,)).hosts == named

@@ -214,24 +214,3 @@ def test_a_fatal_record_is_a_fault_under_older_rules_too():
     findings = tuple(replace(each, claim=None) for each in verdict.findings)
     stored = replace(verdict, findings=findings, claim=None, rules_version=6)
     assert faulty_hosts(stored) == ("h2",) and b'"claim"' not in to_json(stored)
-
-
-@pytest.mark.parametrize(
-    ("sender_still_s", "ages_s"), [(1.5, {"h3": 1.5}), (LONG, {"h2": 1.0, "h3": LONG + 1.0})]
-)
-def test_a_sender_that_came_only_after_its_receiver_gave_up_is_no_control(sender_still_s, ages_s):
-    scene, probes = Scene(), {"h2": ("answered", LONG)}
-    scene.report(3, recv(2, 3), state="failed", failed_after_s=LONG, probes=probes)
-    scene.report(2, recv(3, 2), still_s=sender_still_s, done=[recv(2, 3)])
-    verdict, late = scene.verdict(), scene.bundle(report_ages_s=ages_s)
-    assert verdict.hosts == ("h3",) and not any(each.hosts for each in examine(late).drafts)
-    assert "only after it gave up" in next(verifier.objections(verdict, late))
-
-
-def test_probes_alone_can_show_that_a_kernel_answers():
-    scene = Scene()
-    scene.silence(3, 2 * LONG)
-    scene.report(2, recv(3, 2))
-    for rank in (0, 4, 1, 5):
-        scene.report(rank, dp(rank % 2), probes={"h3": ("silent", LONG, False, True)})
-    assert scene.answer() == ("ambiguous", "h3", "h2")

@@ -13,7 +13,7 @@ FINDING |= {"proof": {"shape": "record"}, "chain": [{"host": "h0"}]}
 COST = {"lost_s": 0.5, "replica_steps_dropped": 2, "settled": True}
 
 
-def plan(epoch, scope, trigger, replicas, **rest):
+def _plan(epoch, scope, trigger, replicas, **rest):
     blank = {"reason": "why", "escalation": None, "parked": [], "moves": {}, "incidents": []}
     blank["restore"] = None
     return blank | {"epoch": epoch, "scope": scope, "trigger": trigger, "replicas": replicas} | rest
@@ -26,10 +26,10 @@ def closing(how="confirmed", standing="quarantined", **rest):
 
 def _ledger():
     verdict = {"outcome": "attributed", "hosts": ["h0"], "summary": "h0", "findings": [FINDING]}
-    partial = plan(1, "partial", "failure", [0], moves={"0": "spare0"}, incidents=[1])
+    partial = _plan(1, "partial", "failure", [0], moves={"0": "spare0"}, incidents=[1])
     partial["closings"] = [closing()]
     ruling = {"verdict": verdict, "bundle": "b", "plan": partial, "held": ""}
-    full = plan(2, "full", "operator", [0, 1], escalation="operator")
+    full = _plan(2, "full", "operator", [0, 1], escalation="operator")
     return [
         (0, "", {"type": "Begin", "job": JOB | {"hosts": ["h0", "h1"], "min_replicas": 1}}),
         (1, "", {"type": "Healed", "replicas": [0, 1]}),
@@ -87,6 +87,6 @@ def history():
         for step, epoch in steps.items():
             note("step", 39, step=step, epoch=epoch, batches=2 * step, **who)
     for rank in (0, 1):
-        note("digest", 45, rank=rank, generation=2, stage=0, state=["1", "abc"])
+        note("digest", 45, rank=rank, stage=0, state=["1", "abc"])
     note("finished", 46)
     return json.loads(json.dumps(notes))  # So that no two notes share a part.

@@ -3,7 +3,7 @@
 import pytest
 
 from audit import checks
-from tests.audit import sound, test_planned
+from tests.audit import sound
 
 
 class Doctor:
@@ -58,24 +58,6 @@ class Doctor:
         for tenth in range(340, 440, 2):
             self.add("step", at_s=tenth / 10, step=tenth)
 
-    def name_early(self, after_s):
-        """h0 hangs under a stall limit of 50 s, and has its verdict and its plan this much later."""
-        self.entry(0)["record"]["job"]["timing"].update(collective_timeout_s=600)
-        self.change("failure", what="rank hung", at_s=11 - after_s)
-        self.finding(rule="hang", early=True, proof={"shape": "stop", "window_s": 10})
-
-    def move(self, replica, evicted):
-        self.record(1, "Evict", hosts=[evicted])
-        self.plan(4, scope="partial", trigger="eviction", replicas=[replica])
-
-    def pass_a_test(self, since):
-        """h0 had a record and a release before its fault. It passes, and gets a place."""
-        self.change("failure", what=since)
-        self.add("failure", what="gpu fatal", at_s=0.5)
-        self.record(1, "Release", hosts=["h0"])
-        self.record(3, "Diagnosed", aside={}, conclusions={"h0": {"outcome": "passed"}})
-        self.plan(4, moves={"1": "h0"})
-
     def kill_twice(self, finding, clears):
         """Rank 0 is killed as it starts, on h0 and then on spare0. The second gets `finding`."""
         self.change("failure", what="rank killed")
@@ -127,10 +109,6 @@ LIES = {
     "certificates: with no proof": lambda d: d.finding(proof=None),
     "certificates: with no chain": lambda d: d.finding(chain=[{"host": "h1"}]),
     "certificates: only 9.9 s": lambda d: d.finding(rule="hang", proof={"window_s": 9.9}),
-    "certificates: only 44 s": lambda d: (
-        d.name_early(49),
-        d.finding(proof={"shape": "stall", "window_s": 44}),
-    ),
     "follow_ups: slot 1": lambda d: d.record(1, "FollowUp", incident=1),
     "follow_ups: slot 4": lambda d: [d.record(n, "FollowUp", incident=1) for n in (3, 4)],
     "agreement: slot 2 is": lambda d: d.add("ledger", since=2, shas=["s3"], final=False),
@@ -156,11 +134,6 @@ LIES = {
     "scope: touches replicas [1]": lambda d: d.plan(2, replicas=[0, 1]),
     "scope: depend on no root": lambda d: d.plan(2, moves={"0": "spare0", "1": "spare1"}),
     "scope: running on a root": lambda d: d.plan(2, replicas=[]),
-    "scope: 2 touches replicas [0]": lambda d: d.move(0, evicted="h1"),
-    "scope: 2 touches replicas [1]": lambda d: (
-        d.move(1, evicted="h1"),
-        d.record(3, "Release", hosts=["h1"]),
-    ),
     "escalation: None": lambda d: d.plan(4, escalation=None),
     "escalation: operator": lambda d: d.plan(4, reason=""),
     "escalation: no_live_holder": lambda d: d.plan(4, escalation="no_live_holder"),
@@ -168,9 +141,6 @@ LIES = {
     "escalation: 2 is a full restart": lambda d: d.plan(4, scope="partial"),
     "places: spare0 holds two": lambda d: d.plan(4, moves={"1": "spare0"}),
     "places: quarantined": lambda d: d.plan(4, moves={"1": "h0"}),
-    "places: on h0": lambda d: d.pass_a_test(since="gpu fatal"),
-    "places: starts ranks on h0": lambda d: d.pass_a_test(since="rank killed"),
-    "barred: h0, which was never": lambda d: d.pass_a_test(since="gpu fatal"),
     "barred: a place to h0": lambda d: (d.finding(rule="hang"), d.plan(4, moves={"1": "h0"})),
     "barred: a place to spare0": lambda d: d.record(1, "Evict", hosts=["spare0"]),
     "barred: slot 2": lambda d: d.record(1, "SetAside", aside={}, noted={"spare0": "Xid 79"}),
@@ -201,9 +171,6 @@ LIES = {
         d.unchanged(),
         [d.add("step", step=step, epoch=0, **OLD_RANK) for step in (3, 4)],
     ),
-    "fencing: no plan adopted": lambda d: d.notes.append(
-        {"kind": "never adopted", "log": "rank-0-p3.log", "steps": 1}
-    ),
     "state: forked": lambda d: d.change("step", batches=1),
     "state: lineage 0 forked": lambda d: (
         d.unchanged(),
@@ -214,9 +181,6 @@ LIES = {
     "deadline: only after 61.0 s": lambda d: d.change("failure", at_s=-50),
     "deadline: never answered": lambda d: d.add("failure", at_s=40, target="h1", generation=2),
     "patience: stall of 1.0 s": lambda d: d.change("failure", what="rank hung"),
-    "patience: stall of 7.0 s": lambda d: d.name_early(7),
-    "patience: slot 2 acts on h0 after only 15.0 s": lambda d: d.name_early(15),
-    "patience: slot 3 acts": lambda d: (d.name_early(15), d.record(3, "Lasted", incidents=[1])),
     "promptness: no plan": lambda d: d.entry(2)["record"].update(plan=None),
     "closings: never closed": lambda d: d.closes(),
     "closings: 1 never closed": lambda d: (
@@ -374,41 +338,6 @@ def test_a_release_ends_an_absence_only_beside_a_quarantine_that_stands(clears):
     assert len(found) == len(clears)
 
 
-@pytest.mark.parametrize(
-    ("names", "change"),
-    [
-        (("scope",), lambda d: d.move(1, evicted="h1")),
-        (("places", "barred"), lambda d: d.pass_a_test(since="fatal record from a monitor")),
-        (("patience", "certificates"), lambda d: (d.name_early(11), d.plan(2, incidents=[]))),
-    ],
-    ids=["a planned move", "a repeated post", "an early verdict"],
-)
-def test_what_differs_from_a_lie_only_by_its_cause_is_sound(names, change):
-    change(doctor := Doctor())
-    assert not [text for text in checks.violations(doctor.notes) if text.startswith(names)]
-
-
-@pytest.mark.parametrize(
-    ("what", "outcome", "pp", "standing", "failed"),
-    [
-        ("host dead", "ambiguous", 2, "suspect", set()),
-        ("host dead", "ambiguous", 2, "quarantined", {"aside"}),
-        ("host dead", "ambiguous", 1, "suspect", {"innocence", "aside"}),
-        ("host dead", "attributed", 2, "suspect", {"innocence", "aside"}),
-        ("rank hung", "ambiguous", 2, "suspect", {"innocence", "aside"}),
-    ],
-)
-def test_only_a_frozen_hosts_partner_may_be_suspected_with_it(what, outcome, pp, standing, failed):
-    doctor = Doctor()
-    doctor.change("failure", what=what)
-    doctor.entry(0)["record"]["job"].update(pp=pp, dp=2 // pp)
-    doctor.entry(2)["record"]["verdict"].update(outcome=outcome, hosts=["h0", "h1"])
-    doctor.finding(rule="unseen_root", outcome=outcome, hosts=["h0", "h1"])
-    doctor.closes(sound.closing(aside={"h1": {"standing": standing}}))
-    found = {text.partition(":")[0] for text in checks.violations(doctor.notes)}
-    assert found & {"innocence", "aside"} == failed
-
-
 def test_a_coordinator_may_be_retired():
     doctor = Doctor()
     doctor.retire("c0")
@@ -418,8 +347,7 @@ def test_a_coordinator_may_be_retired():
 
 
 def test_every_check_has_a_lie():
-    lies = LIES | test_planned.LIES
-    assert {lie.split(":")[0] for lie in lies} == {check.__name__ for check in checks.CHECKS}
+    assert {lie.split(":")[0] for lie in LIES} == {check.__name__ for check in checks.CHECKS}
 
 
 @pytest.mark.parametrize(("replaced_s", "is_excused"), [(None, False), (2.8, True), (4.5, False)])

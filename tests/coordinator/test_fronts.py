@@ -6,7 +6,6 @@ import time
 from contextlib import asynccontextmanager
 from itertools import pairwise
 
-import msgspec
 import pytest
 import uvloop
 
@@ -41,10 +40,6 @@ class Site:
             raise KeyError("a bug")
         time.sleep(self.slow_s)
         self.taken.append((host, message))
-
-    def arrive(self, host, message):
-        self.front._endpoint.body = msgspec.msgpack.encode(message)
-        self.front._on_host(host, message)
 
     async def host(self, name):
         opened = asyncio.Event()
@@ -123,8 +118,8 @@ def test_a_deciding_process_that_is_behind_gets_each_hosts_latest_word_and_every
         async with running() as site:
             fault, began_s = batch(lane="urgent", role="hardware"), time.monotonic()
             for beat in beats:  # all in one turn of the loop, so that the other end reads nothing
-                site.arrive("h0", beat)
-                site.arrive("h1", fault)
+                site.front._on_host("h0", beat)
+                site.front._on_host("h1", fault)
             await until(lambda: site.fronts.read_to_s - IDLE_ROUND_S > began_s)
             heard = [message for host, message in site.taken if host == "h0"]
             assert heard[-1] == beats[-1] and len(heard) < len(beats) / 4
@@ -138,7 +133,7 @@ def test_a_flood_of_heartbeats_leaves_the_event_loop_free_for_the_ledger():
         async with running() as site:
             site.slow_s, turns = 0.0002, []
             for index in range(4000):
-                site.arrive(f"h{index}", BEAT)
+                site.front._on_host(f"h{index}", BEAT)
             while len(site.taken) < 4000:
                 turns.append(len(site.taken))
                 await asyncio.sleep(0)
@@ -151,8 +146,8 @@ def test_a_faults_record_goes_ahead_of_a_backlog_of_heartbeats():
     async def scenario():
         async with running() as site:
             for index in range(20_000):
-                site.arrive(f"h{index}", BEAT)
-            site.arrive("h0", fault := batch(lane="urgent", role="hardware"))
+                site.front._on_host(f"h{index}", BEAT)
+            site.front._on_host("h0", fault := batch(lane="urgent", role="hardware"))
             await until(lambda: len(site.taken) > 20_000)
             assert site.taken[0] == ("h0", fault)
 
@@ -165,7 +160,7 @@ def test_large_heartbeats_that_arrive_together_do_not_end_the_coordinator():
     async def scenario():
         async with running() as site:
             for index in range(MAX_COORDINATOR_FRAME_BYTES // MAX_HOST_FRAME_BYTES + 1):
-                site.arrive(f"h{index}", large)  # as if in one turn of the loop
+                site.front._on_host(f"h{index}", large)  # as if in one turn of the loop
             link = await site.host("other")
             await until(
                 lambda: site.lost or (link.send(frame(BEAT)) and ("other", BEAT) in site.taken)

@@ -55,7 +55,7 @@ class Site(Script):
     def lose_agent(self, host):
         self._hosts.remove(host)
 
-    def post(self, host, slot=None, kind="gpu_off_bus", by_agent=False, signature=""):
+    def post(self, host, slot=None, kind="gpu_off_bus", by_agent=False):
         """A fatal record, as a monitor posts one."""
         event = self._scene.fault(0, "device")
         event = replace(
@@ -64,7 +64,7 @@ class Site(Script):
             kind=kind,
             incarnation=7,
             snapshot=event.snapshot if by_agent else None,
-            fault=replace(event.fault, ranks=(), signature=signature),
+            fault=replace(event.fault, ranks=()),
             slot=self.state.slot if slot is None else slot,
             wall_ns=self._now().wall_ns,
         )

@@ -6,7 +6,6 @@ from msgspec.structs import replace
 from firstfault import records
 from firstfault.effects import Send
 from firstfault.evidence.batch import seal
-from firstfault.evidence.positions import Op
 from tests.attribution.scene import dp
 from tests.decider.site import Site
 
@@ -98,19 +97,6 @@ def test_a_job_that_waits_for_a_health_check_is_not_given_up_on(elastic):
     site.wait(60)
     assert not site.state.incidents and not site.state.plans
     assert site.waiting_for == "the health check is still running on h1"
-
-
-@pytest.mark.parametrize("waited_s", [2.0, 100.0])  # as a coordinator that has just started finds
-@pytest.mark.parametrize("elastic", [True, False])
-def test_nor_does_the_clock_of_a_stall_run_meanwhile(elastic, waited_s):
-    site = Racks(pp=1, elastic=elastic)
-    site.checked = {"h1"}
-    site.wait(4)
-    everyone = Op("dp@0:6:1", 1, "barrier")
-    for host in sorted(site.state.places.keys() - site.checked):
-        site.report(host, everyone, state="loading", still_s=waited_s, step=0)
-    site.wait(60)
-    assert not site.state.incidents
 
 
 def test_an_evicted_host_of_a_parked_replica_can_be_removed():

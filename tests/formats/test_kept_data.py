@@ -20,10 +20,10 @@ from firstfault.attribution import verifier
 from firstfault.cli.main import main
 from firstfault.coordinator.api.archive import Archive
 from firstfault.coordinator.core import CoordinatorCore
-from firstfault.coordinator.ledger_files import LEDGER_FILE, LEDGER_KIND
+from firstfault.coordinator.ledger_files import LEDGER_FILE, LEDGER_KIND, READERS, Volumes
 from firstfault.coordinator.machine import Machine
-from firstfault.coordinator.volumes import READERS, Volumes, trimming_from
 from firstfault.evidence.batch import unseal
+from firstfault.ledger.chosen import Trimming
 from firstfault.sim.bench.cluster import LocalCluster
 from firstfault.store.logfile import LogFile, scan
 from firstfault.store.segments import KIND, URGENT_FOLDER, Segments, bulk_folder
@@ -65,7 +65,7 @@ def test_a_coordinator_opens_all_of_it(kept):
         assert log.damage == "none"
         stored = {"log": log.take_recovered(), "urgent": batches[URGENT_FOLDER]}
     volumes = Volumes(data)
-    stored |= {"trimming": trimming_from(volumes.end()), "archived": volumes.values}
+    stored |= {"trimming": Trimming(volumes.end()), "archived": volumes.values}
     core = CoordinatorCore("c0", ("c0",), None, Machine().now(), nonce=1, **stored)
     assert core.decider.state.slot == expected(kept)["entries"]
     assert (core.members.names, bool(core.members.number)) == (("c0",), "changes" in expected(kept))

@@ -7,10 +7,7 @@ from firstfault.cli.main import main
 from firstfault.config.loading import validate
 from firstfault.job.topology import Topology
 from firstfault.sim import outcome
-from firstfault.sim.bench import charges
 from firstfault.sim.bench import job as benchmark
-from firstfault.sim.checker.run import Run
-from firstfault.sim.lost_time import Lag
 from firstfault.sim.processes.layout import Layout, packs_needed
 from firstfault.sim.scenario import Scenario
 from firstfault.sim.virtual.run import run
@@ -70,13 +67,14 @@ def test_a_folder_that_no_run_made_is_left_alone(tmp_path):
 
 def test_the_benchmark_times_every_fault_that_it_draws():
     base = {"job": {"coordinators": 5}, "storm": {"events": 50}}
-    counts = dict.fromkeys(list(benchmark.KINDS)[:6], 1)
-    scenario = validate(benchmark.with_faults(base, counts, "kill", seed=3), Scenario)
+    scenario = validate(benchmark.with_faults(base, benchmark.KINDS, 1, "kill", seed=3), Scenario)
     history = run(scenario)
     result = outcome.conclude(scenario, history)
     assert result.violations == []
-    measured = charges.samples(ran := Run(scenario, history), result)
-    assert {kind: len(rows["verdict"]) for kind, rows in measured.items()} == counts
-    _, lost_s, dropped, _ = zip(*charges.charges(ran, Lag(ran)), strict=True)
+    measured = benchmark.samples(scenario, history, result)
+    assert {kind: len(rows["verdict"]) for kind, rows in measured.items()} == dict.fromkeys(
+        benchmark.KINDS, 1
+    )
+    lost_s, dropped = zip(*benchmark.charges(scenario, history).values(), strict=True)
     assert sum(dropped) == result.cost.replica_steps_dropped
     assert sum(lost_s) == pytest.approx(result.cost.lost_s, abs=0.01)

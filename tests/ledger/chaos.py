@@ -4,40 +4,27 @@ Each has a safety phase, in which anything may fail but a majority of disks, the
 in which nothing fails and every member must commit, learn and read. In three runs of four, the
 ledger is trimmed after every one, two or three values.
 
-Run `python -m tests.ledger.chaos RUNS [compact]` for more seeds than the test suite takes.
+Run `python -m tests.ledger.chaos RUNS` for more seeds than the test suite takes.
 """
 
 import itertools
 import math
 import sys
 
-from firstfault.ledger.chosen import SlotMark
 from firstfault.ledger.member import Member
-from firstfault.ledger.messages import Accept, Accepted, Values
+from firstfault.ledger.messages import Accept, Accepted
 from tests.ledger.cluster import Cluster, Contradiction, is_minority, members_in, settled, stepped
 
 ROUNDS = 60
 
 
 class Chaos:
-    def __init__(
-        self,
-        size: int,
-        seed: int,
-        member: type[Member] = Member,
-        more: int = 0,
-        compacts: bool = False,
-    ) -> None:
-        """With `more` processes than members, members are also added and retired.
-
-        If it `compacts`, most values are transient, and disks are also restored from backups.
-        """
-        volume = 1 + seed % 3 if compacts else seed % 4
-        self.cluster = cluster = settled(size, seed, member, more, volume)
-        self.compacts, self.backups, self.skips = compacts, {}, 0
+    def __init__(self, size: int, seed: int, member: type[Member] = Member, more: int = 0) -> None:
+        """With `more` processes than members, members are also added and retired."""
+        self.cluster = cluster = settled(size, seed, member, more, volume=seed % 4)
         self.lists = {cluster.first}  # that were ever proposed
         self.random = cluster.random
-        self.values = (b"~" * (compacts and n % 6 > 0) + b"%d" % n for n in itertools.count())
+        self.values = (b"%d" % number for number in itertools.count())
         self.damaged: set[str] = set()  # and not yet repaired
         self.reads: list[tuple[str, Member, int, int]] = []
         self.lag_s: dict[tuple[str, str], float] = {}
@@ -62,12 +49,7 @@ class Chaos:
         weights = [8, 2, 2, self.random.choice([0, 1]), 0.3, 2]
         if cluster.first != cluster.names:
             faults, weights = [*faults, self.change], [*weights, 6]
-        if self.compacts:
-            faults, weights = (
-                [*faults, self.propose, self.compact, self.back_up],
-                [*weights, 8, 8, 2],
-            )
-        for _ in range(ROUNDS * (1 + self.compacts)):
+        for _ in range(ROUNDS):
             if self.random.random() < 0.5:
                 self.lag_s = {}
             self.random.choices(faults, weights)[0]()
@@ -133,8 +115,6 @@ class Chaos:
         self.votes += [
             (sender, to) for sender, to, e in cluster.sent if isinstance(e.body, Accepted)
         ]
-        bodies = (e.body for _, _, e in cluster.sent if isinstance(e.body, Values))
-        self.skips += sum(isinstance(item, SlotMark) for body in bodies for item in body.values)
         cluster.sent.clear()
         return bool(self.votes) or len(cluster.decided) > self.struck_at
 
@@ -198,21 +178,8 @@ class Chaos:
                 self.cluster.volumes[name] = {
                     slot: each for slot, each in volumes.items() if self.random.random() < kept
                 }
-            if name in self.backups and self.random.random() < 0.5:
-                log, volumes = self.backups[name]
-                self.cluster.disks[name], self.cluster.volumes[name] = list(log), dict(volumes)
         self.restarts += 1
         self.cluster.start(name)
-
-    def compact(self) -> None:
-        if name := self._any_up():
-            self.cluster.compact(name)
-
-    def back_up(self) -> None:
-        """A backup's volumes may be later than its log."""
-        if name := self._any_up():
-            log, _ = self.backups.get(name) or (list(self.cluster.disks[name]), {})
-            self.backups[name] = log, dict(self.cluster.volumes[name])
 
     def outage(self) -> None:
         if name := self._any_up():
@@ -242,7 +209,7 @@ if __name__ == "__main__":
     for size, more in ((3, 0), (5, 0), (3, 2), (5, 1)):
         decided = restarts = changes = 0
         for seed in range(int(sys.argv[1])):
-            chaos = Chaos(size, seed, more=more, compacts="compact" in sys.argv)
+            chaos = Chaos(size, seed, more=more)
             decided += len(chaos.run().decided)
             restarts += chaos.restarts
             changes += sum(map(bool, map(members_in, chaos.cluster.decided)))

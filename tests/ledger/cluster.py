@@ -10,7 +10,7 @@ import msgspec
 
 from firstfault.agent.core.outbox import Outbox
 from firstfault.effects import Broadcast, Now, Send
-from firstfault.ledger.chosen import SlotMark, Trimming, Volume, by_slot
+from firstfault.ledger.chosen import SlotMark, Trimming, Volume
 from firstfault.ledger.core import Ledger
 from firstfault.ledger.member import Member
 from firstfault.ledger.messages import Envelope, Recall, Write
@@ -61,26 +61,6 @@ def change_to(names) -> bytes:
 
 def members_in(value: bytes) -> Members | None:
     return Members(tuple(value[1:].decode().split(","))) if value.startswith(b"=") else None
-
-
-def is_transient(value: bytes) -> bool:
-    return value.startswith(b"~")
-
-
-def compacted(volumes: dict[int, Volume], end: int) -> dict[int, Volume]:
-    """With all those that lead up to this slot joined into one."""
-    joined = volumes[0]
-    while joined.end.slot < end:
-        joined = joined.then(volumes[joined.end.slot])
-    return {0: joined.compacted(is_transient)} | {at: v for at, v in volumes.items() if at >= end}
-
-
-def filled(held: list[bytes | None], decided: list[bytes]) -> list[bytes]:
-    """With the values that were decided in its gaps. Each must have been superseded."""
-    for slot in (slot for slot, value in enumerate(held) if value is None):
-        if [*map(is_transient, decided[slot : slot + 2])] != [True, True]:
-            raise Contradiction(f"slot {slot} is compacted away, and its value still matters")
-    return [value or decided[slot] for slot, value in enumerate(held)]
 
 
 def is_minority(damaged: set[str], lists) -> bool:
@@ -140,9 +120,7 @@ class Cluster:
             nonce,
             self._member,
             members_in=members_in,
-            trimming=Trimming(end, self._volume, is_transient=is_transient)
-            if self._volume
-            else None,
+            trimming=Trimming(end, self._volume) if self._volume else None,
             opens_incarnation=lambda value: value.startswith(RECOVER),
         )
         self._checked[name] = 0
@@ -245,12 +223,8 @@ class Cluster:
         """All that a member that is up holds, in volumes and in memory."""
         chosen, found = self.nodes[name].chosen, []
         while len(found) < chosen.first:
-            found += by_slot(len(found), self.volumes[name][len(found)].values)
-        return filled([*found, *by_slot(chosen.first, chosen)], self.decided)
-
-    def compact(self, name: str) -> None:
-        if first := self.nodes[name].chosen.first:
-            self.volumes[name] = compacted(self.volumes[name], first)
+            found += self.volumes[name][len(found)].values
+        return [*found, *chosen]
 
     def _recall(self, name: str, node: Ledger, recall: Recall) -> None:
         if self.nodes.get(name) is node:
@@ -282,10 +256,7 @@ class Cluster:
         if self._is_put_off(name, lambda: self._sync(name, node, write)):
             return
         if self.nodes.get(name) is node:
-            for each in write.volumes:  # in any case
-                within = range(each.start.slot, each.end.slot)
-                others = {at: v for at, v in self.volumes[name].items() if at not in within}
-                self.volumes[name] = others | {each.start.slot: each}
+            self.volumes[name] |= {each.start.slot: each for each in write.volumes}  # in any case
             if name not in self.full:
                 self.disks[name] = [*([] if write.volumes else self.disks[name]), *write.records]
             error = "No space left on device" if name in self.full else ""

@@ -13,7 +13,6 @@ import sys
 import time
 from collections import deque
 from collections.abc import Iterator
-from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from itertools import combinations
 
@@ -21,21 +20,12 @@ import msgspec
 
 from firstfault.effects import Broadcast
 from firstfault.ledger import messages
-from firstfault.ledger.chosen import SlotMark, Trimming, Volume, by_slot
 from firstfault.ledger.member import Member
-from firstfault.ledger.memory import Listed, MemberMemory, encode, facts_of
+from firstfault.ledger.memory import Listed, MemberMemory
 from firstfault.ledger.messages import Envelope, Write
 from firstfault.wire.lives import EXCUSAL, NONCE_BITS
 from firstfault.wire.members import Members
-from tests.ledger.cluster import (
-    Contradiction,
-    change_to,
-    compacted,
-    filled,
-    is_acknowledged,
-    is_transient,
-    members_in,
-)
+from tests.ledger.cluster import change_to, is_acknowledged, members_in
 
 AGENT = "agent"
 FIRST_LIFE = 1 << NONCE_BITS | 50
@@ -47,7 +37,7 @@ class World:
 
     size: int
     proposals: dict[str, int]  # member -> how many times it may start an attempt
-    restarts: dict[str, tuple[str, ...]] = field(default_factory=dict)  # intact, old, empty, backup
+    restarts: dict[str, tuple[str, ...]] = field(default_factory=dict)  # intact, old or empty
     slow_disks: tuple[str, ...] = ()  # these sync as a step of its own; the rest, at once
     reach: dict[str, tuple[str, ...]] = field(default_factory=dict)  # whom a proposer can reach
     slots: int = 1
@@ -63,9 +53,6 @@ class World:
     in_turn: bool = False  # a member restarts only once it knows a later list
     misses: dict[str, tuple[str, ...]] = field(default_factory=dict)  # and each may call the roll
     dead: str = ""  # like `down`, but not excused. The pings in which it missed the rest are queued
-    decided: tuple[bytes, ...] = ()  # at the start. Proposals are then transient
-    lags: dict[str, int] = field(default_factory=dict)  # member -> how few of those it knows
-    compacts: tuple[str, ...] = ()  # these may move their values to volumes, and compact them
 
 
 @dataclass
@@ -75,7 +62,6 @@ class Node:
     proposed: int = 0
     restarted: int = 0
     excused: bool = False
-    volumes: dict[int, Volume] = field(default_factory=dict)
 
 
 class OneBatch:
@@ -135,7 +121,7 @@ class Search:
         self._moves: dict[tuple[int, int], tuple[int, list[tuple[str, int, int]]]] = {}
 
     def run(self) -> Result:
-        start = (tuple(self._settled(name) for name in self.names), self.world.decided)
+        start = (tuple(self._settled(name) for name in self.names), ())
         queued = self._last_words(start[0])
         seen: dict[object, list[int]] = {start: [queued]}
         queue, states, decided = deque([(start, queued, None)]), 0, set()
@@ -153,8 +139,8 @@ class Search:
                 return Result(states, decided, _unwind((why, trail)))
             for index, steps in enumerate(moves):
                 for label, node, sent in steps:
-                    chosen = self._values_of(self.nodes[node], history)
-                    if chosen is None or chosen[: len(history)] != history[: len(chosen)]:
+                    chosen = tuple(self.nodes[node].member.memory.chosen)
+                    if chosen[: len(history)] != history[: len(chosen)]:
                         return Result(states, decided, _unwind((label, trail)))
                     after = ((*nodes[:index], node, *nodes[index + 1 :]), max(history, chosen))
                     grown, known = network | sent, seen.get(after, ())
@@ -163,16 +149,6 @@ class Search:
                         queue.append((after, grown, (label, trail)))
         numbers = {node.member.members.number for node in self.nodes}
         return Result(states, decided, None, len(numbers))
-
-    def _values_of(self, node: Node, history: tuple[bytes, ...]) -> tuple[bytes, ...] | None:
-        """None if it lacks one that still matters."""
-        chosen = node.member.memory.chosen
-        if not self.world.compacts:
-            return tuple(chosen)
-        archived = node.volumes[0].values if node.volumes else ()
-        with suppress(Contradiction):
-            return tuple(filled(list(by_slot(0, (*archived, *chosen))), list(history)))
-        return None
 
     def _last_words(self, nodes: tuple[int, ...]) -> int:
         if not (dead := self.world.dead):
@@ -286,9 +262,7 @@ class Search:
             node.proposed += 1
             changes = world.by_vote and self._next_list(before.member)
             node.member.propose(
-                change_to(changes)
-                if changes
-                else f"{'~' * bool(world.decided)}{name}.{node.proposed}".encode()
+                change_to(changes) if changes else f"{name}.{node.proposed}".encode()
             )
             yield node, "proposes"
         if not world.by_vote and (names := self._next_list(before.member)):
@@ -304,10 +278,6 @@ class Search:
             node = copy.deepcopy(before)
             node.member.send(node.member.peers, messages.WantValues())
             yield node, "asks for values"
-        if name in world.compacts and before.member.memory.chosen.full_volumes():
-            node = copy.deepcopy(before)
-            node.member.archive()
-            yield node, "compacts"
         if before.member.write_ahead.writing:
             node = copy.deepcopy(before)
             self._sync(node)
@@ -315,17 +285,15 @@ class Search:
         if world.in_turn and not before.member.members.number:
             return
         for damage in world.restarts.get(name, ())[before.restarted :][:1]:
-            source = self._first_disk(name) if damage == "backup" else before.disk
-            whole, volumes = len(source), {} if damage == "empty" else before.volumes
-            for kept in {"empty": [0], "old": range(whole + 1)}.get(damage, [whole]):
-                disk = source[:kept]  # a backup's log is copied first, and its volumes last
+            whole = len(before.disk)
+            for kept in {"intact": [whole], "empty": [0], "old": range(whole + 1)}[damage]:
+                disk = before.disk[:kept]
                 # With an empty disk, its first guess at a life can fall either side of the last.
                 for guess in (-1, 1) if not disk else (1,):
                     life = FIRST_LIFE + guess * (before.restarted + 1)
                     store = OneBatch(damage == "intact" and before.member._evidence.held)
-                    member = self.member(name, self._memory(name, disk, volumes), store, life)
+                    member = self.member(name, self._memory(name, disk), store, life)
                     node = Node(member, disk, before.proposed, before.restarted + 1, before.excused)
-                    node.volumes = volumes
                     yield node, f"restarts with {kept} of {whole} records"
 
     def _next_list(self, member: Member) -> tuple[str, ...]:
@@ -334,24 +302,12 @@ class Search:
         lists = (self.first, *self.world.lists, ())
         return lists[lists.index(member.members.names) + 1]
 
-    def _memory(
-        self, name: str, disk: tuple[bytes, ...], volumes: dict[int, Volume]
-    ) -> MemberMemory:
-        end = volumes[0].end if volumes else SlotMark()
-        trimming = Trimming(end, 1, is_transient=is_transient) if self.world.compacts else None
-        memory = getattr(self.member, "memory_type", MemberMemory)
-        return memory(self.first if name in self.first else self.names, disk, members_in, trimming)
-
-    def _first_disk(self, name: str) -> tuple[bytes, ...]:
-        return tuple(map(encode, facts_of(0, self.world.decided[: self.world.lags.get(name)])))
+    def _memory(self, name: str, disk: tuple[bytes, ...] = ()) -> MemberMemory:
+        return MemberMemory(self.first if name in self.first else self.names, disk, members_in)
 
     def _sync(self, node: Node) -> None:
-        write = node.member.write_ahead.writing
-        if write.volumes:
-            volumes = node.volumes | {each.start.slot: each for each in write.volumes}
-            node.disk, node.volumes = (), compacted(volumes, write.volumes[-1].end.slot)
-        node.disk += write.records
-        node.member.synced()
+        node.disk += node.member.write_ahead.writing.records
+        node.member.write_ahead.synced()
 
     def _finish(self, node: Node, label: str) -> tuple[str, int, int]:
         member, world, sent = node.member, self.world, 0
@@ -359,19 +315,16 @@ class Search:
             effects := member.write_ahead.take() if world.own_vote_lags else member.take_effects()
         ):
             for effect in effects:
-                if isinstance(effect, messages.Recall):
-                    found = node.volumes[0].since(effect.slot, is_transient)
-                    member.send((effect.peer,), messages.Values(found.start, found.values))
-                elif not isinstance(effect, Write):
+                if not isinstance(effect, Write):
                     for to in effect.to if isinstance(effect, Broadcast) else [effect.to]:
                         sent |= self._post(member.name, to, effect.message)
                 elif member.name not in world.slow_disks:
                     self._sync(node)
         # A disk matters only to a later restart, and the order of its records only to an old one.
         ahead = world.restarts.get(member.name, ())[node.restarted :]
-        intact = "intact" in ahead and self._memory(member.name, node.disk, node.volumes)
+        intact = "intact" in ahead and self._memory(member.name, node.disk)
         disk = node.disk if "old" in ahead else intact
-        key = freeze((member, disk, node.proposed, node.restarted, node.excused, node.volumes))
+        key = freeze((member, disk, node.proposed, node.restarted, node.excused))
         if key not in self._numbers:
             self._numbers[key] = len(self.nodes)
             self.nodes.append(node)
@@ -393,8 +346,7 @@ class Search:
 
     def _settled(self, name: str) -> int:
         """A member of a new cluster that has heard from all the others."""
-        disk = self._first_disk(name)
-        node = Node(self.member(name, self._memory(name, disk, {}), OneBatch(), FIRST_LIFE), disk)
+        node = Node(self.member(name, self._memory(name), OneBatch(), FIRST_LIFE))
         lives = dict.fromkeys(self.first, FIRST_LIFE)
         report = Envelope(Members(self.first), lives, 0, b"", messages.StateReport(False, (), b""))
         for peer in node.member.peers:
@@ -479,25 +431,6 @@ MISSING = {
         _WOKEN, misses=_WOKEN.misses | {"c2": ("c0", "c1")}, dead=""
     ),
 }
-# c1 knows too little, and c0 may compact what it lacks.
-_RUNS = (b"first", b"~a", b"verdict", b"~b", b"~c", b"~d")
-_BEHIND = World(3, {}, slots=len(_RUNS) + 1, decided=_RUNS, compacts=("c0",))
-COMPACTING = {
-    "a member catches up from inside a gap, and rivals need its vote": replace(
-        _BEHIND, proposals=RIVALS, reach=THROUGH_C1, lags={"c1": 4}
-    ),
-    "a gap is on its way to a member that loses its disk": replace(
-        _BEHIND, lags={"c1": 3}, restarts={"c1": ("empty",)}
-    ),
-    "a backup is taken across a compaction, and restored": replace(
-        _BEHIND,
-        proposals={"c0": 1},
-        reach=THROUGH_C1,
-        lags={"c1": 4},
-        compacts=("c1",),
-        restarts={"c1": ("backup",)},
-    ),
-}
 
 THREE = ("c0", "c1", "c2")
 CHANGING = {
@@ -541,9 +474,7 @@ UNFINISHED = {
 
 if __name__ == "__main__":
     worlds = (
-        UNFINISHED
-        if "unfinished" in sys.argv
-        else SMALL | LARGE | EXCUSING | MISSING | COMPACTING | CHANGING
+        UNFINISHED if "unfinished" in sys.argv else SMALL | LARGE | EXCUSING | MISSING | CHANGING
     )
     for title, world in worlds.items():
         if not all(word in title for word in sys.argv[1:]):

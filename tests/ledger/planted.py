@@ -3,7 +3,6 @@
 from firstfault.effects import Send
 from firstfault.ledger import messages
 from firstfault.ledger.member import Member
-from firstfault.ledger.memory import MemberMemory
 from firstfault.wire.lives import EXCUSAL
 
 
@@ -130,11 +129,3 @@ class KeepsItsFirstMajority(Member):
     def _voters(self, attempt) -> list[str]:
         voters = super()._voters(attempt)
         return voters + ["anyone"] * bool(voters and self.members.number)
-
-
-class SkipsToAnyMark(Member):
-    """Takes a gap to begin wherever its own values end."""
-
-    class memory_type(MemberMemory):
-        def may_skip(self, to) -> bool:
-            return True

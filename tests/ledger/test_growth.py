@@ -8,9 +8,19 @@ import uvloop
 
 from firstfault.agent.shell.follow import START, FileFollower
 from firstfault.job.view import Checkpoint
+from tests.ledger.cluster import settled
 from tests.rank.test_folder import Lineage, kept
 
 GROWS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing may be trimmed here")
+
+
+@GROWS
+def test_the_ledgers_disk_use_levels_off():
+    cluster, sizes = settled(1, volume=2), []
+    for turn in range(2):
+        assert all(cluster.commit("c0", b"%d %d" % (turn, number)) for number in range(50))
+        sizes.append(len(cluster.volumes["c0"]))
+    assert sizes[1] <= sizes[0] + 1
 
 
 @GROWS

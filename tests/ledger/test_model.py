@@ -6,7 +6,7 @@ from tests.ledger import planted
 from tests.ledger.chaos import Chaos
 from tests.ledger.cluster import Contradiction
 from tests.ledger.excusals import Walk
-from tests.ledger.model import COMPACTING, EXCUSING, MISSING, SMALL, check
+from tests.ledger.model import EXCUSING, MISSING, SMALL, check
 
 
 @pytest.mark.parametrize("title", SMALL)
@@ -90,22 +90,3 @@ def test_the_walks_catch(bug):
     with pytest.raises(Contradiction):
         for seed in range(1000):
             Walk(5, seed, bug).run()
-
-
-@pytest.mark.parametrize("title", COMPACTING)
-def test_no_order_of_compacting_and_catching_up_loses_a_value_that_matters(title):
-    result = check(COMPACTING[title])
-    assert result.trace is None, "\n".join(result.trace)
-
-
-def test_the_search_catches_a_gap_that_skips_a_verdict():
-    world = COMPACTING["a gap is on its way to a member that loses its disk"]
-    assert check(world, planted.SkipsToAnyMark).trace
-
-
-@pytest.mark.parametrize(("size", "more"), [(3, 0), (5, 0), (3, 2)])
-def test_nor_do_random_faults_with_compaction_and_backups(size, more):
-    runs = [Chaos(size, seed, more=more, compacts=True) for seed in range(10)]
-    for chaos in runs:
-        chaos.run()
-    assert sum(chaos.skips for chaos in runs) > 10

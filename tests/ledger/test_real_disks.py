@@ -15,8 +15,7 @@ from firstfault.cli.main import main
 from firstfault.coordinator.api.archive import Archive
 from firstfault.coordinator.api.client import Client
 from firstfault.coordinator.api.errors import Rejected, Unreachable
-from firstfault.coordinator.ledger_files import LEDGER_FILE, LEDGER_KIND
-from firstfault.coordinator.volumes import READERS, Volumes
+from firstfault.coordinator.ledger_files import LEDGER_FILE, LEDGER_KIND, READERS, Volumes
 from firstfault.ledger.memory import Learned, MemberMemory, encode
 from firstfault.sim.bench.cluster import LocalCluster
 from firstfault.store.logfile import LogFile, read_records
@@ -216,7 +215,7 @@ def rot(data: Path, _: Path) -> None:
 
 
 def spoil_snapshots(data: Path, _: Path) -> None:
-    """One is of another format, and one of another history."""
+    """One is of other code, and one of another history."""
     volumes = Volumes(data)
-    for reader, change in zip(READERS, ({"format": 0}, {"last": b"other"}), strict=True):
+    for reader, change in zip(READERS, ({"code": "other"}, {"last": b"other"}), strict=True):
         volumes.save(reader, replace(volumes.snapshot(reader), data=b"junk", **change))

@@ -1,9 +1,9 @@
 """A snapshot and the values after it add up to what all the values do."""
 
 import os
+import pickle
 import random
 from collections import deque
-from enum import Enum
 from functools import cache
 
 import msgspec
@@ -12,14 +12,10 @@ import pytest
 from firstfault import records
 from firstfault.config.loading import validate
 from firstfault.coordinator.api.page_file import PageFile
-from firstfault.coordinator.api.snapshots import history_in
 from firstfault.coordinator.decider.core import Decider
-from firstfault.coordinator.replay import LedgerReplay
 from firstfault.effects import Now
 from firstfault.job.spec import Job
-from firstfault.ledger.chosen import ChosenValues
-from firstfault.ledger.snapshot import StateSnapshot
-from firstfault.recovery import snapshots
+from firstfault.recovery import pickles
 from firstfault.recovery.packed import Filed, PackedList
 from firstfault.recovery.state import JobState
 from firstfault.report.history import History
@@ -27,6 +23,7 @@ from firstfault.sim.fuzz import modes
 from firstfault.sim.history import Chosen
 from firstfault.sim.scenario import Scenario
 from firstfault.sim.virtual.run import play
+from firstfault.store.logfile import LogFile
 from firstfault.wire.messages import Heartbeat
 
 NOW = Now(0.0, 0)
@@ -35,12 +32,6 @@ SEEDS = range(int(os.environ.get("SNAPSHOT_SEEDS", "3")))
 NOT_FROM_RECORDS = {
     "_dispatcher", "_timed_from", "_checkpointed_at_s", "regrouped_at_step", "_heard_at_s",
 }  # fmt: skip
-
-JOB = Job(dp=2, ranks_per_host=1, hosts=("h0", "h1"))
-SHORT = [
-    records.encode(records.Entry(record=record, by="c1", wall_ns=1))
-    for record in (records.Begin(JOB), records.Healed((0, 1)), records.SitOut((1,), "a test"))
-]
 
 
 @cache
@@ -51,36 +42,24 @@ def fuzzed_ledger(seed):
     return [value for _, value in sorted({(each.slot, each.value) for each in chosen})]
 
 
-def contents(value, within=(), by_bytes=True):
+def contents(value, within=()):
     """Everything that an object holds, found by looking, so that no new field is missed."""
     if id(value) in within:
         return "a cycle"
-    if isinstance(value, Enum):
-        return value
     within = (*within, id(value))
     if isinstance(value, PackedList | list | tuple | deque):
-        return [contents(item, within, by_bytes) for item in value]
+        return [contents(item, within) for item in value]
     if isinstance(value, msgspec.Struct):
         if value.__struct_config__.omit_defaults:  # a verdict's bytes must not change either
-            return msgspec.msgpack.encode(value) if by_bytes else value
-        return contents(msgspec.structs.asdict(value) | _beside_fields(value), within, by_bytes)
+            return msgspec.msgpack.encode(value)
+        return contents(msgspec.structs.asdict(value), within)
     if isinstance(value, dict):
-        return [
-            (k, contents(v, within, by_bytes))
-            for k, v in value.items()
-            if k not in NOT_FROM_RECORDS
-        ]
+        return [(k, contents(v, within)) for k, v in value.items() if k not in NOT_FROM_RECORDS]
     if type(value).__name__ == "Topology":  # its caches fill as it is used
         return contents(value.job)
     return (
-        contents(dict(sorted(vars(value).items())), within, by_bytes)
-        if hasattr(value, "__dict__")
-        else value
+        contents(dict(sorted(vars(value).items())), within) if hasattr(value, "__dict__") else value
     )
-
-
-def _beside_fields(value):
-    return vars(value) if isinstance(value, History) else {}
 
 
 def decider_after(values, snapshot=None):
@@ -93,7 +72,7 @@ def decider_after(values, snapshot=None):
 
 
 def history_after(values, snapshot=None):
-    history = snapshots.load(snapshot, History) if snapshot else History()
+    history = pickles.load(snapshot) if snapshot else History()
     for value in values:
         history.apply(value)
     return history
@@ -108,14 +87,14 @@ def test_a_snapshot_at_any_slot_and_the_tail_equal_a_full_replay(seed, monkeypat
     for cut in range(1, len(values) + 1):
         before, tail = values[:cut], values[cut:]
         decider = decider_after(tail, decider_after(before).snapshot())
-        history = history_after(tail, snapshots.dump(history_after(before)))
+        history = history_after(tail, pickles.dump(history_after(before)))
         for found, expected in zip((decider, history), whole, strict=True):
             assert dict(contents(found)) == dict(contents(expected))
 
 
 @pytest.mark.parametrize("folder", [None, ".", "cannot be written"])
 def test_a_packed_list_is_a_list(folder, tmp_path):
-    draw, plain, packed = random.Random(1), [], PackedList(list[int], 4, 4)
+    draw, plain, packed = random.Random(1), [], PackedList(4, 4)
     if folder:
         packed.keep_pages_in(PageFile(tmp_path / folder))
     kept = {}
@@ -131,7 +110,7 @@ def test_a_packed_list_is_a_list(folder, tmp_path):
         packed.pack(lambda item: item[0] in kept)
     assert list(packed) == plain and list(reversed(packed)) == plain[::-1]
     assert packed[-700:-3] == plain[-700:-3]
-    assert snapshots.load(snapshots.dump(packed), PackedList[list[int]]) == plain
+    assert pickles.load(pickles.dump(packed)) == plain
     assert {type(page) for page in packed._pages} == {Filed if folder == "." else bytes}
     assert len(kept) <= len(packed.unpacked()) <= len(kept) + 12
 
@@ -145,25 +124,10 @@ def test_every_request_is_remembered():
     assert state.requests == {f"{number}": number for number in range(50_000)}
 
 
-def test_a_snapshot_opens_in_a_release_with_other_fields():
-    values = SHORT
-    saved = msgspec.msgpack.decode(decider_after(values).snapshot())
-    assert saved["state"].pop("paused") is False
-    saved["state"]["hosts"]["since dropped"] = 1
-    restored = decider_after([], msgspec.msgpack.encode(saved))
-    assert contents(restored.state) == contents(decider_after(values).state)
-
-
-@pytest.mark.parametrize("data", [b"\x81\xa5state\x01", b"\x80\x05 a pickle"])
-def test_one_that_does_not_fit_the_types_costs_only_a_replay(data):
-    chosen, decider, values = ChosenValues(), decider_after([]), SHORT
-    for value in values:
-        chosen.append(value)
-    snapshot = StateSnapshot.after(len(values), values[-1], snapshots.FORMAT, data)
-    (replay := LedgerReplay(chosen, decider)).resume(snapshot, lambda *_: iter(()), NOW)
-    replay.advance(NOW)
-    assert contents(decider.state) == contents(decider_after(values).state)
-    assert history_in(snapshot) is None
+@pytest.mark.parametrize("named", [os.getcwd, eval, LogFile, pickles.load, pickles._Unpickler])
+def test_a_snapshot_can_name_no_code(named):
+    with pytest.raises(pickle.UnpicklingError, match="not plain data"):
+        pickles.load(pickle.dumps(named))
 
 
 def test_a_waiting_request_that_a_snapshot_has_recorded_is_not_proposed_again():
@@ -183,7 +147,12 @@ def test_a_waiting_request_that_a_snapshot_has_recorded_is_not_proposed_again():
 
 
 def test_a_host_that_missed_the_orders_in_a_snapshot_is_sent_them():
-    decider = decider_after([], decider_after(SHORT).snapshot())
+    job = Job(dp=2, ranks_per_host=1, hosts=("h0", "h1"))
+    values = [
+        records.encode(records.Entry(record=record, by="c1", wall_ns=1))
+        for record in (records.Begin(job), records.Healed((0, 1)), records.SitOut((1,), "a test"))
+    ]
+    decider = decider_after([], decider_after(values).snapshot())
     decider.active = True
     (sent,) = decider.on_heartbeat("h0", Heartbeat(1, 2, 1, 0, (), True), NOW)
     assert sent.message.view.healing == (1,)

@@ -57,7 +57,7 @@ def test_each_source_is_read_behind_each_prefix(prefix):
     assert wrong == []
 
 
-@pytest.mark.skipif(not FIELD.exists(), reason="the sample logs are absent")
+@pytest.mark.skipif(not FIELD.exists(), reason="../shared/field is absent")
 def test_the_field_lines():
     expected = [json.loads(row) for row in FIELD.read_text().splitlines()]
     text = "".join(each["line"] + "\n" for each in expected)

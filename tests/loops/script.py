@@ -165,7 +165,7 @@ class Loop:
                 open_file(self.source, self.job.replica, self.epoch)
                 self.opened.epoch = self.epoch
             seed = draw_from(self.source)
-        repeat = self.job._passage.loop.passes.repeat
+        repeat = self.job._passage.loop._repeat
         self.journal.note(
             "forward", number=step.number, batch=step.batch, seed=seed, rows=rows,
             is_a_check=bool(repeat and not repeat.is_witness),

@@ -89,7 +89,7 @@ def test_a_layer_that_the_next_epoch_freezes_stays_so_after_a_restart_between_th
 def test_a_replacement_that_starts_while_its_twin_is_between_epochs_skips_no_epoch(tmp_path):
     faults = Fault("pause", 0, "between epochs", for_s=8.0), Fault("kill", 0, "between epochs", 1)
     recipe = Recipe(steps=30, epochs=3, unfreezes=True, faults=faults)
-    assert judged(recipe, tmp_path)["replaced"] == 1
+    assert judged(recipe, tmp_path)["rejoins"] == 1
 
 
 def test_two_replacements_that_start_in_turn_at_an_epochs_end_skip_no_epoch(tmp_path):

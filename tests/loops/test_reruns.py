@@ -5,7 +5,6 @@ import os
 import re
 import shutil
 import signal
-from contextlib import suppress
 from pathlib import Path
 
 import psutil
@@ -33,15 +32,8 @@ def saver(run, folder):  # noqa: F811
 
 
 def saved(folder, lineage):
-    """A look that a save and a prune overtake may see neither step, so two must agree."""
-
-    def look():
-        shards = folder.glob(f"lineage-{lineage}/step-*/shard-0")
-        return sorted(int(shard.parent.name.removeprefix("step-")) for shard in shards)
-
-    while (steps := look()) != look():
-        pass
-    return steps
+    shards = folder.glob(f"lineage-{lineage}/step-*/shard-0")
+    return sorted(int(shard.parent.name.removeprefix("step-")) for shard in shards)
 
 
 def files(folder):
@@ -64,14 +56,12 @@ def test_a_suspended_job_that_wakes_after_a_rerun_fails_and_harms_nothing(saver,
     until(lambda: saved(folder, 0)[-1] > replaced_at + 20)
     suspended = [launcher := psutil.Process(first.process.pid), *launcher.children(recursive=True)]
     for process in suspended:
-        with suppress(psutil.NoSuchProcess):
-            process.suspend()
+        process.suspend()
 
     second, from_step = saver(), saved(folder, 0)[-1]
     until(lambda: max(saved(folder, 1), default=0) > from_step + 18)
     for process in suspended:
-        with suppress(psutil.NoSuchProcess):
-            process.resume()
+        process.resume()
     assert first.wait() == 1 and "a later run has taken over" in first.output
 
     best = saved(folder, 1)[-1]
@@ -92,7 +82,7 @@ def test_a_rerun_whose_last_stage_does_not_fit_fails_alone(saver, folder):
     assert not (folder / "lineage-1/claim").exists()
 
 
-@pytest.mark.parametrize("release", ["c923868", "714818e", "903aec3", "0.2.0"])
+@pytest.mark.parametrize("release", ["c923868", "714818e", "0.2.0"])
 def test_a_folder_of_an_earlier_release_is_resumed_from_and_left_whole(run, folder, release):  # noqa: F811
     import torch
 

@@ -127,12 +127,8 @@ class Trial:
 
     def _wake(self, launcher):
         for pid in [pid for pid, at_s in self._wake_at_s.items() if at_s < time.monotonic()]:
-            ranks = [rank for rank in _ranks(launcher) if rank.pid == pid]
-            with suppress(psutil.NoSuchProcess):
-                if any(rank.status() != psutil.STATUS_STOPPED for rank in ranks):
-                    continue  # it asks before it stops itself
             del self._wake_at_s[pid]
-            _signal(ranks, signal.SIGCONT)
+            _signal([rank for rank in _ranks(launcher) if rank.pid == pid], signal.SIGCONT)
 
     # Judging
 
@@ -206,11 +202,6 @@ class Trial:
     def _check_no_innocent_restarted(self, notes):
         faults = [note for note in notes if note.kind == "fault" and note.fault != "stop"]
         struck = {str(note.replica) for note in faults}
-        per_host = self.recipe.replicas_per_host
-        # One that was swapped along with a struck host may then have come too late for a `break`.
-        for late in re.findall(r"replica (\d+) must start again, since it missed the", self.output):
-            if int(late) // per_host in {note.replica // per_host for note in faults}:
-                struck.add(late)
         for plan in re.findall(r"^\[firstfault\] Plan: (.*)", self.output, re.MULTILINE):
             alone = re.search(r"restart replica (\d+)", plan)
             is_sound = alone and alone[1] not in struck
@@ -227,8 +218,6 @@ def _what_happened(notes, last):
     members = [set(step[0].batches) for step in last.path]
     happened["steps"] = len(members)
     happened["rejoins"] = sum(bool(now - before) for before, now in pairwise(members))
-    counted = [n for n in notes if n.kind == "decided" and n.replica in n.batches and not n.shard]
-    happened["replaced"] = len({n.process for n in counted}) - len({n.replica for n in counted})
     return happened
 
 

@@ -57,7 +57,7 @@ def test_with_uneven_steps_the_margin_nearly_always_covers_the_time_that_the_job
     covered = 0
     for seed, case in enumerate(["dead GPU", "hang", "rollback"] * 4):
         report, outcome = shown_and_seen(*CASES[case], seed=seed, uneven=0.3)
-        assert 0 < report.margin_s < 7
+        assert 0 < report.margin_s < 5
         (only,) = (each.cost.brief for each in report.disturbances)
         assert {each.brief for each in (report, *report.causes, *report.offenders)} == {only}
         covered += abs(report.lost_s - outcome.cost.lost_s) <= report.margin_s

@@ -144,20 +144,3 @@ def test_drains_are_capped_by_the_hour_and_end_with_a_release(ledger):
     capped = {hook.payload["host"]: hook.capped for hook in owed(history, table, now_ns)}
     assert capped == {"h2": False, "h0": False, "h1": True, "h4": False}
     assert owed(history, table, now_ns + 48 * HOUR_NS) == []
-
-
-@pytest.mark.parametrize(("then", "pages"), [(records.Dismiss, 0), (records.Lasted, 1)])
-def test_an_early_origin_is_posted_only_once_it_has_lasted(ledger, then, pages):
-    def posted():
-        history = History()
-        for value in ledger.values:
-            history.apply(value)
-        return len(owed(history, HooksTable(webhook="http://127.0.0.1/"), history.rows[-1].wall_ns))
-
-    before, ruling = posted(), ledger.records(records.Ruling)[0]
-    finding = replace(ruling.verdict.findings[0], hosts=("h0",), trouble="absent", early=True)
-    verdict = replace(ruling.verdict, hosts=("h0",), findings=(finding,))
-    ledger.add(records.Ruling(verdict, ruling.bundle, held="it may yet resume"))
-    assert posted() == before
-    ledger.add(then((len(ledger.records(records.Ruling)),)))
-    assert posted() == before + pages

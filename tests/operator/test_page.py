@@ -13,11 +13,8 @@ from firstfault.coordinator.api.tokens import read_tokens
 from firstfault.job.spec import Job
 from firstfault.job.view import Checkpoint
 from firstfault.observe.observed import Suspect
-from firstfault.sim.checker.run import Run
-from firstfault.sim.virtual import run as virtual
 from tests.attribution.scene import Scene
 from tests.operator.staged import Ledger, run, serving, store
-from tests.virtual.scenes import fault, scene
 
 
 def test_an_incident_is_told_whole_from_this_server_alone(page, url, ledger):
@@ -226,23 +223,3 @@ def test_a_card_takes_the_focus_and_gives_it_back(page, url):
     page.keyboard.press("Enter")
     expect(page.locator("#why")).to_be_hidden()
     expect(link).to_be_focused()
-
-
-@pytest.mark.parametrize(
-    ("trouble", "last", "where", "text"),
-    [
-        (fault("switch_down", "rack1"), records.Ruling, "#incidents", "rack1 (2 hosts)"),
-        (fault("wrong_numbers", "h2", size="spike"), records.Ruling, "#incident", "batch"),
-        (fault("maintenance", "h3"), records.Evict, "#banner", "Under way"),
-    ],
-    ids=["switch", "comparison", "move"],
-)
-def test_it_shows_what_a_simulated_job_recorded(page, tmp_path, trouble, last, where, text):
-    scenario, ledger = scene(trouble, job={"hosts_per_rack": 2}, duration_s=8), Ledger()
-    for made in Run(scenario, virtual.run(scenario)).decisions:
-        ledger.add(made.record)
-        if isinstance(made.record, last):
-            break
-    with serving(tmp_path, ledger) as url:
-        page.goto(url)
-        expect(page.locator(where)).to_contain_text(text)

@@ -71,6 +71,10 @@ def site(tmp_path):
     def events(posted):
         return posting.events(posted, 0, state.slot, NOW_NS, *copies_of(posted))
 
+    def is_in_doubt(name, *lines):
+        posted = Posted(id=name, host="h0", lines=lines)
+        return posting.is_in_doubt(posted, copies_of(posted)[0])
+
     def store(made):
         for batch in posting.batches(made):
             lanes[batch.lane].append([batch])
@@ -78,7 +82,9 @@ def site(tmp_path):
     def record(made):
         state.apply(records.Entry(record=made, by="c0", wall_ns=1))
 
-    return SimpleNamespace(post=post, record=record, events=events, store=store, state=state)
+    return SimpleNamespace(
+        post=post, record=record, events=events, store=store, state=state, is_in_doubt=is_in_doubt
+    )
 
 
 @pytest.mark.parametrize("stamp", ["[ 4211.000{:03}]", "Jan  1 00:04:{:02} h0"])
@@ -91,16 +97,11 @@ def test_a_released_record_convicts_in_no_post_and_hides_no_later_one(site, stam
     assert site.post("b", first, second, third) == [third]
 
 
-def test_a_line_with_no_stamp_that_is_sent_again_under_a_new_id_is_a_record_that_shows_no_fault(
-    site,
-):
+def test_a_line_with_no_stamp_that_is_sent_again_under_a_new_id_only_starts_a_diagnosis(site):
     assert site.post("a", LINK, XID) == [LINK, XID]
     site.record(records.Release(("h0",)))
-    assert site.post("a", LINK, XID) == []
-    (again,) = site.events(Posted(id="b", host="h0", lines=(XID,)))
-    assert again.is_repeated_record and not (again.shows_a_fault or site.state.is_void(again))
-    both = site.events(Posted(id="d", host="h0", lines=(XID, XID.replace("3b", "5e"))))
-    assert [event.text for event in both if event.shows_a_fault] == [both[1].text]
+    assert (site.is_in_doubt("a", LINK, XID), site.is_in_doubt("b", XID)) == (False, True)
+    assert site.post("a", LINK, XID) == site.post("b", XID) == []
     assert site.post("c", other := XID.replace("3b", "5e")) == [other]
 
 

@@ -240,15 +240,3 @@ def test_an_action_that_may_have_been_taken_is_not_called_refused(monkeypatch, f
     monkeypatch.setattr("firstfault.coordinator.api.client.exchange", exchange)
     with pytest.raises(error):
         Client(["c0", "c1", "c2"], token="old").act("pause")
-
-
-def test_an_action_passes_over_a_retired_coordinator_while_the_rest_confirm_late(monkeypatch):
-    def exchange(endpoint, trust, target, headers, timeout_s, body=None):
-        posted.extend([endpoint.host] if body else ())
-        return Answer(endpoint, 200 if not body else 503 if len(posted) == 1 else 409, b"[]", True)
-
-    posted = []
-    monkeypatch.setattr("firstfault.coordinator.api.client.exchange", exchange)
-    with pytest.raises(Rejected, match="409"):
-        Client(["c0", "c1", "c2"]).act("pause")
-    assert len(set(posted)) == 2

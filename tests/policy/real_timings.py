@@ -7,14 +7,11 @@ from firstfault import records
 from firstfault.recovery.state import JobState
 from firstfault.sim.checker.run import Run
 from firstfault.sim.outcome import Outcome, conclude
-from firstfault.sim.rank.costs import Costs
 from firstfault.sim.virtual.run import run
 from tests.virtual.scenes import scene
 
 TIMING = {"step_s": 10.0, "collective_timeout_s": 600.0, "resync_s": 30.0}
-COSTS = Costs.of(10.0, 4)
-JOIN_S = COSTS.weights_s + COSTS.digest_s  # by which a joiner ends its first step late
-STEP_S = 10 + COSTS.reports_s + COSTS.screen_s
+WEIGHTS_S = 0.12  # by which a joiner begins its first step late
 
 
 @dataclass
@@ -22,17 +19,10 @@ class Played:
     outcome: Outcome
     state: JobState
     sit_outs: list[tuple[int, ...]]
-    whole_plans: list[records.Plan]
 
     @property
     def answers(self):
         return [(verdict.outcome, *verdict.hosts) for verdict in self.outcome.verdicts]
-
-    @property
-    def paged(self):
-        """The answers that an operator is told of, which an early origin that resumes is not."""
-        verdicts = (each.verdict for each in self.state.incidents if not each.early)
-        return [(verdict.outcome, *verdict.hosts) for verdict in verdicts]
 
     @property
     def plans(self):
@@ -57,6 +47,7 @@ def play(*faults, duration_s, timing=None, **tables):
     history = run(scenario)
     outcome, judged = conclude(scenario, history), Run(scenario, history)
     assert outcome.violations == [], outcome.violations
-    made = [each.record for each in judged.decisions]
-    sit_outs = [each.replicas for each in made if isinstance(each, records.SitOut)]
-    return Played(outcome, judged.state, sit_outs, list(filter(None, map(records.plan_of, made))))
+    made = (each.record for each in judged.decisions)
+    return Played(
+        outcome, judged.state, [r.replicas for r in made if isinstance(r, records.SitOut)]
+    )

@@ -2,8 +2,7 @@
 
 import pytest
 
-from firstfault.coordinator.decider.core import Decider
-from tests.policy.real_timings import JOIN_S, STEP_S, play
+from tests.policy.real_timings import WEIGHTS_S, play
 from tests.virtual.scenes import fault
 
 
@@ -18,13 +17,13 @@ def test_many_replicas_do_not_wait_for_one_that_moves_again():
     job = play(fault("host_freeze", "h3", at_s=31, for_s=6), job={"dp": 16}, duration_s=80)
     assert (job.sit_outs, job.outcome.final.replicas) == ([(1,)], 16)
     assert job.outcome.cost.replica_steps_dropped == 2
-    assert job.outcome.cost.lost_s < JOIN_S + 0.01
+    assert job.outcome.cost.lost_s < WEIGHTS_S + 0.01
 
 
 def test_a_replica_that_has_missed_a_step_waits_for_a_boundary():
     job = play(fault("host_freeze", "h3", at_s=31, for_s=15), job={"dp": 2}, duration_s=90)
     assert (job.sit_outs, job.outcome.final.replicas) == ([(1,)], 2)
-    assert job.outcome.cost.lost_s < JOIN_S + 0.01
+    assert job.outcome.cost.lost_s < WEIGHTS_S + 0.01
 
 
 @pytest.mark.parametrize("kind", ["gpu_fatal", "host_crash"])
@@ -32,7 +31,7 @@ def test_a_replica_that_has_missed_a_step_waits_for_a_boundary():
 def test_a_joiner_that_meets_a_second_fault_neither_sits_out_nor_is_waited_for(kind, at_s):
     first, second = fault("gpu_fatal", "h3", at_s=23), fault(kind, "h5", id="second", at_s=at_s)
     job = play(first, second, job={"spares": 4}, duration_s=90)
-    assert job.longest_step_s() < STEP_S + JOIN_S + 0.02
+    assert job.longest_step_s() < 10 + WEIGHTS_S + 0.02
     assert job.outcome.step_members[-1] == 3
     assert not any(1 in replicas for replicas in job.sit_outs)
 
@@ -44,33 +43,4 @@ def test_a_replica_that_is_ready_as_the_others_form_their_group_does_not_make_th
     )
     assert (job.sit_outs, job.outcome.final.replicas) == ([(1,)], 4)
     assert job.outcome.cost.replica_steps_dropped == 1
-    assert job.outcome.cost.lost_s < waited.outcome.cost.lost_s + 0.56 + JOIN_S
-
-
-def test_a_coordinator_that_lacks_the_evidence_takes_no_dead_port_for_resumed(monkeypatch):
-    monkeypatch.setattr("firstfault.recovery.holds._suspected", lambda case: set())
-    job = play(fault("nic_down", "h3", at_s=11), duration_s=70)
-    assert [verdict.closed for verdict in job.outcome.verdicts] == ["replaced"]
-
-
-@pytest.mark.parametrize("elastic", [True, False])
-@pytest.mark.parametrize(
-    ("trouble", "restart_s"),
-    [(fault("nic_down", "h3", at_s=11), 30), (fault("path_blackhole", "h2", "h3", at_s=11), 66)],
-    ids=["port", "path"],
-)
-def test_nor_do_restarted_ones_whose_reports_have_yet_to_come(
-    monkeypatch, trouble, restart_s, elastic
-):
-    readers, read = [], Decider.on_batch
-
-    def only_in_the_first_life(self, batch, now):
-        if self not in readers:
-            readers.append(self)
-        return read(self, batch, now) if self in readers[:3] else []
-
-    monkeypatch.setattr(Decider, "on_batch", only_in_the_first_life)
-    restart = fault("coord_crash", "all", at_s=restart_s, for_s=1)
-    job = play(trouble, restart, job={"elastic": elastic}, duration_s=restart_s + 15)
-    assert len(readers) == 6
-    assert [verdict.closed for verdict in job.outcome.verdicts] == [None]
+    assert job.outcome.cost.lost_s < waited.outcome.cost.lost_s + 0.7

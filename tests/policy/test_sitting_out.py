@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.policy.real_timings import JOIN_S, play
+from tests.policy.real_timings import WEIGHTS_S, play
 from tests.virtual.scenes import fault
 
 
@@ -55,7 +55,7 @@ def test_a_replica_that_evaluates_alone_costs_the_others_nothing_and_is_not_rest
     alone = {"kind": "evaluation", "every_steps": 12, "for_s": 70.0, "replica": 0}
     job = play(pause=[alone], duration_s=220)
     assert (job.sit_outs, job.plans, job.aside) == ([(0,)], [], {})
-    assert (job.outcome.final.replicas, job.outcome.cost.lost_s < JOIN_S + 0.01) == (4, True)
+    assert (job.outcome.final.replicas, job.outcome.cost.lost_s < WEIGHTS_S + 0.01) == (4, True)
 
 
 @pytest.mark.parametrize("told_s", [0.5, 100.0])

@@ -7,14 +7,11 @@ from firstfault.effects import Now
 from firstfault.evidence.positions import Probe
 from firstfault.job import diagnosis as job
 from firstfault.job.spec import Policy
-from firstfault.job.switches import Switch
 from firstfault.observe.roster import Roster
-from firstfault.recovery import snapshots
+from firstfault.recovery import pickles
 from firstfault.recovery.returns import Diagnosing
-from firstfault.recovery.state import JobState
 from firstfault.recovery.supplies import Supplies
 from firstfault.wire.messages import Duty, Heartbeat
-from tests.pool.ledgers import refill
 from tests.recovery.test_planner import Cluster, verdict
 
 
@@ -29,7 +26,7 @@ class Pool(Cluster):
         self.take_over()
 
     def take_over(self, coordinators=1):
-        self.state = state = snapshots.load(snapshots.dump(self.state), JobState)
+        self.state = state = pickles.load(pickles.dump(self.state))
         self.roster = Roster("c0", coordinators, self.now_s)
         self.diagnosing = Diagnosing(state, self.roster, Supplies(state, self.roster))
 
@@ -142,37 +139,9 @@ def test_exchanges_that_fail_across_a_cut_convict_nobody(cut, expected):
                 pool.take_over()
         return "failed"
 
-    pool = Pool(outcome, spares=4, switches=(Switch("leaf", "h[0-7],spare[0-3]"),))
+    pool = Pool(outcome, spares=4)
     pool.fail(verdict("h3", trouble="stuck"))
     while "h3" not in pool.state.hosts.diagnoses.latest:
         pool.run(0.25)
         assert pool.now_s < 60
     assert pool.state.hosts.diagnoses.latest["h3"].end.conclusions["h3"].outcome == expected
-
-
-def test_a_sound_host_whose_partners_are_behind_one_bad_switch_returns_with_others():
-    def outcome(host, test):
-        crosses = len({host, test.peer} & {"spare2", "spare3"}) == 1
-        return "failed" if test.kind == "peer" and crosses else "passed"
-
-    pool = Pool(outcome, spares=4)
-    pool.fail(verdict("h3", trouble="stuck"))
-    pool.run(15)
-    assert pool.orders[0].partners == ("spare3", "spare2")
-    assert (pool.state.host_state("h3"), len(pool.orders)) == ("probation", 2)
-
-
-def test_a_host_that_two_ambiguous_verdicts_named_is_used_only_for_want_of_any_other():
-    pool = Pool(spares=0)
-    for other in ("h2", "h5"):
-        if pool.state.view.parked:
-            refill(pool)
-        pool.fail(verdict("h3", other, outcome="ambiguous", trouble="stuck"))
-        pool.run(15)
-
-    def ready():
-        return Supplies(pool.state, pool.roster).at(Now(pool.now_s, 0)).spares
-
-    assert ready() == ["h5"]
-    pool.apply(records.Evict(("h5",)))
-    assert ready() == ["h3"]

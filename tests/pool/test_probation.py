@@ -93,28 +93,15 @@ def test_nor_does_one_that_cost_no_plan():
     assert cluster.state.host_state("spare0") == "fenced"
 
 
-@pytest.mark.parametrize("first", [either("h2", "h3"), HANG])
-@pytest.mark.parametrize("second", [either("h3", "h5"), either("h2", "h3")])
-def test_an_ambiguous_origin_quarantines_nobody(first, second):
-    cluster = back_after(first)
-    cluster.fail(second)
-    assert {why.standing for why in cluster.state.aside.values()} == {"suspect"}
-
-
 @pytest.mark.parametrize(
-    ("trains", "other", "state"),
-    [(False, "passed", "quarantined"), (True, "passed", "fenced"), (False, "failed", "fenced")],
+    ("second", "outcomes", "quarantined"),
+    [(("h3", "h5"), {}, ["h3"]), (("h2", "h3"), {}, []), (("h3", "h5"), {"h2": "failed"}, ["h2"])],
+    ids=["the one in common", "the same two", "the first was the other's"],
 )
-def test_it_is_a_first_one_only_if_the_trouble_comes_back_at_once(trains, other, state):
-    cluster = Cluster(spares=0)
-    cluster.fail(either("h2", "h3"))
-    diagnose(cluster, h2=other, h3="passed")
-    cluster.apply(records.AddSpares(("new",) * (other == "failed")))
-    cluster.apply(records.Replan(cluster.planner({}).for_refill()))
-    if trains:
-        cluster.heal()
-    cluster.fail(HANG)
-    assert cluster.state.host_state("h3") == state
+def test_two_ambiguous_origins_count_only_if_they_single_a_host_out(second, outcomes, quarantined):
+    cluster = back_after(either("h2", "h3"), **outcomes)
+    cluster.fail(either(*second))
+    assert [host for host, why in cluster.state.aside.items() if not why.returns] == quarantined
 
 
 def test_a_pass_does_not_lift_what_came_after_its_diagnosis_began():

@@ -74,7 +74,7 @@ def test_two_hosts_use_the_best_transport_that_both_have(has_torch, without_torc
 def test_an_exchange_with_nobody_fails(monkeypatch):
     monkeypatch.setattr(program, "MEET_S", 0.1)
     request = {"kind": "peer", "id": "t", "listens": True, "host": "127.0.0.1", "port": 0}
-    assert program.run(request, print)[0] == "failed"
+    assert program.run(request, lambda: None)[0] == "failed"
 
 
 @pytest.mark.parametrize(

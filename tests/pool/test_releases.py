@@ -57,15 +57,3 @@ def test_a_host_that_missed_its_release_gets_no_place_untested(leaves, state):
     site.wait(5)
     assert site.state.host_state("spare0") == state
     assert list(site.state.hosts.diagnoses.queue) == (["spare0"] if state == "fenced" else [])
-
-
-def test_lifting_one_eviction_clears_nothing_else():
-    site = Site.training()
-    site.ask(records.Evict(("spare0", "spare1"), "a cordon"))
-    site.post("spare0")
-    site.wait(2)
-    site.ask(records.Evict(("spare0",), "a new fan"))
-    site.ask(records.Release(("spare0", "spare1"), eviction="a cordon"))
-    reasons = site.state.standings.reasons
-    assert [each.kind for each in reasons["spare0"]] == ["record", "eviction"]
-    assert "spare1" not in reasons and not site.state.released

@@ -8,7 +8,6 @@ from hypothesis import strategies as st
 
 from firstfault import records
 from firstfault.job import diagnosis as job
-from firstfault.job.switches import Fabric, Switch
 from firstfault.pool.diagnoses import Diagnosis
 from firstfault.pool.trial import Trial
 
@@ -28,11 +27,8 @@ def run(hosts, partners, fails, dies=None):
     return trial, order
 
 
-def outcome(trial, host, is_reached=True, may_retry=False, racks=("abcxy",), carrying=()):
-    fabric = Fabric([Switch(rack, ",".join(rack)) for rack in racks])
-    return trial.conclusion(
-        host, fabric, set(carrying), is_reached=is_reached, was_cut=False, may_retry=may_retry
-    ).outcome
+def outcome(trial, host, is_reached=True, may_retry=False):
+    return trial.conclusion(host, is_reached=is_reached, was_cut=False, may_retry=may_retry).outcome
 
 
 def cut(*paths):
@@ -54,30 +50,13 @@ def test_a_test_of_one_host_speaks_of_that_host_alone(kind, result):
 
 def test_a_host_that_fails_twice_with_two_that_pass_together_is_broken():
     trial, order = run("a", "xy", cut("ax", "ay"))
-    assert order[2:] == ["ax:peer", "ay:peer", "xy:peer", "ax:peer", "ay:peer", "a:site"]
+    assert order[2:] == ["ax:peer", "ay:peer", "xy:peer", "ax:peer", "ay:peer"]
     assert (outcome(trial, "a"), trial.paths()) == ("failed", [])
 
 
 def test_unless_a_switch_may_have_cut_it_off():
     trial, _ = run("a", "xy", cut("ax", "ay"))
     assert outcome(trial, "a", is_reached=False) == "inconclusive"
-
-
-@pytest.mark.parametrize(
-    ("racks", "carrying", "expected"),
-    [
-        ((), (), "inconclusive"),
-        (("a",), ("a",), "inconclusive"),
-        (("a", "xy"), ("a",), "inconclusive"),
-        (("a", "x", "y"), (), "inconclusive"),
-        (("a", "xy"), ("a", "xy"), "failed"),
-        (("a", "x", "y"), ("a",), "failed"),
-        (("ax", "y"), (), "failed"),
-    ],
-)
-def test_or_an_uplink_on_the_way_may_drop_the_transport(racks, carrying, expected):
-    trial, _ = run("a", "xy", cut("ax", "ay"))
-    assert outcome(trial, "a", racks=racks, carrying=carrying) == expected
 
 
 def test_a_pair_that_fails_only_together_has_a_dead_path():

@@ -14,7 +14,6 @@ from pathlib import Path
 
 import torch
 import torch.distributed as dist
-from waits import await_file
 
 import firstfault.torch
 
@@ -130,7 +129,6 @@ def train(total):
         skipped = model[0].bias.grad is None
         history.append([] if skipped else list(step.batches.values()))
         if job.step == LEAVES_AT and "raise" in traits:
-            await_file(folder / "lineage-0/step-5/shard-0")
             raise KeyError("loss")
         if job.step == LEAVES_AT and "break" in traits:
             break

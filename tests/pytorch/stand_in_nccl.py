@@ -5,9 +5,7 @@ stopped. One that is aborted looks successful, and leaves garbage. Waiting for t
 waiting for the kernels.
 """
 
-import os
 import queue
-import sys
 import threading
 from contextlib import nullcontext, suppress
 from functools import partial
@@ -16,7 +14,7 @@ from types import SimpleNamespace
 import torch
 import torch.distributed as dist
 
-from firstfault.torch.transport import nccl, self_test
+from firstfault.torch.transport import nccl
 
 _running = threading.local()  # the stream that this thread has made current
 _kept = []  # Gloo would wait for a stopped peer as it is destroyed
@@ -46,7 +44,7 @@ class Event(threading.Event):
 
 
 class Communicator:
-    Options = partial(SimpleNamespace, config=SimpleNamespace())
+    Options = SimpleNamespace
 
     def __init__(self, store, index, size, options):
         self._form = partial(dist.ProcessGroupGloo, store, index, size)
@@ -57,8 +55,7 @@ class Communicator:
         _kept.append(self._gloo)
 
     def allreduce(self, tensors, options):
-        if tensors[0].numel():
-            _running.stream.work.put(partial(self._sum, *tensors))
+        _running.stream.work.put(partial(self._sum, *tensors))
 
     def get_error(self):
         return SimpleNamespace(value=0)
@@ -85,13 +82,3 @@ def install(put, stream):
     put(torch.cuda, "Event", Event)
     put(nccl, "_stream", stream)
     put(nccl, "allow_calls_during_captures", int)
-    put(self_test, "COMMAND", (sys.executable, __file__))
-
-
-if __name__ == "__main__":  # as the self-test's child, with the flaw that $NCCL_FLAW names
-    install(setattr, lambda _, stream=Stream(): stream)  # noqa: B008
-    if os.environ.get("NCCL_FLAW") == "hangs":
-        Communicator.abort = lambda _: threading.Event().wait()
-    if os.environ.get("NCCL_FLAW") == "errs":
-        Communicator._sum = lambda *_: None
-    self_test.main()

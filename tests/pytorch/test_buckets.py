@@ -163,16 +163,3 @@ def test_a_group_that_is_aborted_in_the_backward_pass_costs_no_gradient(job):
     job.form()
     job.reduce_and_check()
     job.plain_step()
-
-
-@pytest.mark.parametrize("sum_dtype", [None, torch.float32])
-def test_a_sum_in_a_finer_type_is_rounded_only_once(job, sum_dtype):
-    for twin, value in zip(job, [768.0, 3.0, -768.0], strict=True):
-        twin.weights = [torch.zeros(4, dtype=torch.bfloat16, requires_grad=True) for _ in range(2)]
-        twin.averager = Averager(sum_dtype)
-        twin.weights[0].grad = torch.full_like(twin.weights[0], value)
-    job[0].weights[1].grad = torch.full_like(job[0].weights[1], 3.0)
-    threads.side_by_side(Twin.reduce, job, TWINS)
-    for twin in job:
-        means = [weight.grad.unique().item() for weight in twin.weights]
-        assert means == [1.0 if sum_dtype else 0.0, 1.0]

@@ -111,13 +111,12 @@ ABANDONED_CALL = """
 import queue, sys, threading, time, torch
 from functools import partial
 from types import SimpleNamespace as Stub
-from firstfault.torch.transport.copying import Sockets
+from firstfault.torch.transport.backends import Gloo
 from firstfault.torch.transport.groups import Group, end_threads
-from firstfault.torch.transport.trees import Trees
 
 cards, formed = queue.Queue(), threading.Event()
 listener = Stub(introduce=lambda _, card: cards.put(card), formed=lambda _: formed.set())
-group = Group(1, [0, 1], 0, partial(Trees, "127.0.0.1"), listener)
+group = Group(1, [0, 1], 0, partial(Gloo, "127.0.0.1"), listener)
 
 def exchange(card):
     group.connect({1: card})
@@ -129,7 +128,7 @@ class Peer:
         sleep(0.5)
 
 peer = Peer()
-peer.group = Trees("127.0.0.1", exchange, 1, 2, Sockets())
+peer.group = Gloo("127.0.0.1", exchange, 1, 2)
 sys.modules["peer"] = peer
 del peer
 formed.wait()

@@ -39,13 +39,13 @@ def stand_in(exports, path, text):
     return exports.stand_in(path, exports.next_turn(path, 10), lambda file: file.write(text))
 
 
-def suspended(act, before_line, meanwhile, files=("torch/loop/files.py", "rank/folder.py")):
+def suspended(act, before_line, meanwhile):
     """Returns whether the act had so many lines."""
     lines = 0
 
     def trace(frame, event, _):
         nonlocal lines
-        if not frame.f_code.co_filename.endswith(files):
+        if not frame.f_code.co_filename.endswith(("torch/loop/files.py", "rank/folder.py")):
             return None
         lines += event == "line"
         if event == "line" and lines == before_line:
@@ -67,17 +67,12 @@ def test_a_writer_that_is_suspended_at_any_line_leaves_a_later_export_alone(
 ):
     monkeypatch.setattr("os.fsync", lambda _: None)
     (view, step), line = LATER[successor], 1
-
-    def is_overtaken(root, path):
-        zombie = writer(root, FIRST)
-        later = None if view.lineage else writer(root, view)  # a restart would fence it at once
-        return suspended(
-            partial(write, zombie, path, 10, b"old"),
-            line,
-            lambda: write(later or writer(root, view), path, step, b"new"),
-        )
-
-    while is_overtaken(tmp_path / f"job-{line}", path := tmp_path / f"{line}/best.pt"):
+    zombie, later = writer(tmp_path, FIRST), writer(tmp_path, view)
+    while suspended(
+        partial(write, zombie, path := tmp_path / f"{line}/best.pt", 10, b"old"),
+        line,
+        partial(write, later, path, step, b"new"),
+    ):
         assert [(each.name, each.read_bytes()) for each in path.parent.iterdir()] == [
             ("best.pt", b"new")
         ]
@@ -163,10 +158,3 @@ def test_a_twin_has_nothing_to_do_once_the_script_has_deleted_the_exports_folder
     assert write(lead, path, 10, b"the lead's")
     shutil.rmtree(path.parent)
     assert twin.is_written(path, twin.next_turn(path, 10))
-
-
-def test_a_rank_from_before_a_restart_writes_nothing_even_until_the_job_trains_again(tmp_path):
-    old = writer(tmp_path, FIRST)
-    writer(tmp_path, LATER["a restart, which has gone back"][0])
-    assert not write(old, tmp_path / "model", 10, b"old")
-    assert [each.name for each in tmp_path.iterdir()] == ["checkpoints"]

@@ -7,18 +7,18 @@ pytest.importorskip("torch")
 pytestmark = pytest.mark.job
 
 FAILS_TO_FORM = """
-from firstfault.torch.transport import links
+from firstfault.torch.transport.backends import Gloo
 
-name = {"before its card": "bind", "as it connects": "_call"}[sys.argv[1]]
-plain, failures = getattr(links, name), [*range(3)] if job.replica == 1 else []
+form, failures = Gloo._form, [*range(3)] if job.replica == 1 else []
 
-def failing(*arguments):
-    if failures:
+def failing(self, exchange):
+    is_due = hasattr(self, "_lanes") == (sys.argv[1] == "later lane")
+    if is_due and failures:
         note(failure=failures.pop())
         raise RuntimeError("no route to this address")
-    return plain(*arguments)
+    return form(self, exchange)
 
-setattr(links, name, failing)
+Gloo._form = failing
 job.track(model, optimizer)
 for step in job.steps(3, manual=True):
     with step:
@@ -27,7 +27,7 @@ for step in job.steps(3, manual=True):
 """
 
 
-@pytest.mark.parametrize("where", ["before its card", "as it connects"])
+@pytest.mark.parametrize("where", ["before its card", "later lane"])
 def test_the_twins_form_once_the_cause_has_passed(job, where):
     done = job(FAILS_TO_FORM, where, hosts=3)
     assert done.status == 0, done.output

@@ -1,7 +1,5 @@
 """Easy mistakes in a port, in whole jobs: each is refused by its effect, and nobody is blamed."""
 
-import shutil
-
 import pytest
 
 from tests.run.conftest import needs_torch
@@ -92,67 +90,3 @@ def test_a_break_after_an_attempt_that_did_not_count_is_pointed_out(job):
             break
     """)
     assert done.status == 0 and "under `if step.committed:`" in done.output
-
-
-def test_a_replacement_that_forgot_the_best_loss_does_not_replace_the_best_export(job, tmp_path):
-    done = job("""
-        job.track(model, optimizer, counts)
-        best = math.inf
-        for step in job.steps(math.inf):
-            with step:
-                if (step.number, job.replica) == (5, 0):
-                    die_once()
-                model(torch.ones(2)).sum().backward()
-            if step.committed and (loss := abs(job.step - 3)) < best:
-                best = loss
-                job.write("best", lambda file: file.write(b"%d" % job.step))
-            if until_whole(step, after=5):
-                job.stop()
-    """)
-    assert done.status == 0 and (tmp_path / "best").read_text() == "3"
-
-
-def test_an_export_from_before_a_restart_is_kept_when_it_is_first_replaced(job, tmp_path):
-    text = """
-        job.track(model, optimizer)
-        best = math.inf
-        for step in job.steps(int(sys.argv[1])):
-            with step:
-                model(torch.ones(2)).sum().backward()
-            if step.committed and (loss := 0 if job.step == 3 else 20 - job.step) < best:
-                best = loss
-                job.write("best", lambda file: file.write(b"%d" % job.step))
-    """
-    assert [job(text, total).status for total in ("5", "8")] == [0, 0]
-    (kept,) = (tmp_path / "checkpoints/replaced").rglob("best")
-    assert (kept.read_text(), (tmp_path / "best").read_text()) == ("3", "8")
-    shutil.rmtree(tmp_path / "checkpoints/replaced")
-    (tmp_path / "checkpoints/replaced").touch()  # so that it takes no copy, as if it were full
-    assert job(text, "9").status == 0
-    assert [each.read_text() for each in sorted(tmp_path.glob("best*"))] == ["9", "8"]
-
-
-def test_a_counter_that_fell_behind_in_a_pause_is_found_before_a_gradient_counts(job):
-    done = job("""
-        job.track(model, optimizer)
-        seen, has_paused = 0, False
-        if job.generation > 1:  # the first replacement has failed its witness too
-            open("replaced", "w").close()
-        for step in job.steps(math.inf):
-            with step:
-                if (step.number, job.replica, has_paused) == (20, 1, False):
-                    has_paused = True
-                    while not os.path.exists("went-on"):
-                        time.sleep(0.1)
-                (model(torch.ones(2)).sum() * (100 + seen)).backward()
-                time.sleep(0.05)
-            seen += step.committed
-            if step.committed and job.replica == 0:
-                note(members=len(step.members))
-                if job.step == 24:
-                    open("went-on", "w").close()
-                if os.path.exists("replaced") or (job.step > 24 and len(step.members) == 2):
-                    job.stop()
-    """)
-    assert {each["members"] for each in done.notes if each["step"] > 20} == {1}
-    assert any("does not train as its twins do" in line for line in done.told("Verdict"))

@@ -1,10 +1,5 @@
 """Groups on NCCL, against its stand-in. tests/gpu has the real thing."""
 
-import re
-import subprocess
-import sys
-import threading
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
@@ -14,7 +9,6 @@ import pytest
 torch = pytest.importorskip("torch")
 
 from firstfault.torch.transport.groups import Aborted, Group, Needs, end_threads  # noqa: E402
-from firstfault.torch.transport.self_test import SelfTest  # noqa: E402
 from tests.pytorch import stand_in_nccl, test_transformer  # noqa: E402
 from tests.run.conftest import run, script, until  # noqa: E402, F401
 
@@ -58,59 +52,6 @@ def test_a_twin_that_stops_as_the_group_forms_hangs_nobody(run, tmp_path, monkey
     faults = ["kill:reduction:2:0:5", "stop:forming:3:1:0"]
     ends = test_transformer.train(run, tmp_path / "checkpoints", faults)
     assert {end["backend"] for end in ends} == {"Nccl"}
-
-
-def test_an_abort_that_hangs_fails_the_self_test_and_a_joiner_takes_its_twins_word(monkeypatch):
-    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
-    monkeypatch.setenv("NCCL_FLAW", "hangs")
-    monkeypatch.setattr("firstfault.torch.transport.self_test.LIMIT_S", 10)
-    stand_in_nccl.install(partial(monkeypatch.setattr, raising=False), None)
-    reasons, cards, barrier = [], [b"", b""], threading.Barrier(2)
-
-    def exchange(index, card):
-        barrier.wait()
-        cards[index] = card
-        barrier.wait()
-        return list(cards)
-
-    def passes(index, test):
-        twin = SimpleNamespace(
-            host="127.0.0.1", index=index, size=2, exchange=partial(exchange, index)
-        )
-        twin.combine = lambda data, merge: merge(twin.exchange(data))
-        return test.passes(twin, torch.device("cpu"))
-
-    first, second, joiner = (SelfTest(reasons.append) for _ in range(3))
-    with ThreadPoolExecutor() as pool:
-        assert list(pool.map(passes, (0, 1), (first, second))) == [False, False]
-        monkeypatch.setattr(SelfTest, "_run", pytest.fail)
-        assert list(pool.map(passes, (0, 1), (first, joiner))) == [False, False]
-    assert reasons == ["it did not end in 10 s"] * 3
-
-
-TRAINS = """
-import sys, time, torch, firstfault.torch
-job, model = firstfault.torch.join(sys.argv[1]), torch.nn.Linear(2, 2)
-job.track(model, torch.optim.SGD(model.parameters()))
-for step in job.steps(10**6):
-    with step:
-        model(torch.ones(2)).sum().backward()
-        time.sleep(0.1)
-    print("trained with", step.members, flush=True)
-"""
-
-
-@pytest.mark.job
-def test_a_job_trains_without_an_nccl_that_sums_wrongly_and_says_so(run, tmp_path, monkeypatch):  # noqa: F811
-    monkeypatch.setenv("SCRIPT", str(script(tmp_path, TRAINS)))
-    monkeypatch.setenv("NCCL_FLAW", "errs")
-    job = run("--elastic", "--local-hosts=2", ON_STAND_IN, tmp_path / "checkpoints")
-    until(lambda: job.output.count("trained with (0, 1)") > 6)
-    config = re.search(r"status -c (\S+)`", job.output)[1]
-    status = sys.executable, "-m", "firstfault", "status", "-c", config
-    said = partial(subprocess.run, status, capture_output=True, text=True)
-    until(lambda: "a sum of known values came out wrong" in " ".join(said().stdout.split()))
-    assert not job.told("Verdict")
 
 
 HANGS = """

@@ -12,7 +12,6 @@ pytestmark = [pytest.mark.job, needs_torch]
 
 SCRIPT = Path(__file__).with_name("faulty_transformer.py")
 STEPS = 40
-PATIENCE_S = 400  # for four starts and three stalls
 ROUNDING = 1e-8  # Adam moves each weight by up to 1e-2 a step
 
 # Ranks 2 and 3 are the second replica's stages. Each fault strikes the replica's next life.
@@ -31,7 +30,7 @@ def train(run, folder, faults, shards=1):  # noqa: F811
         f"--nproc-per-node={shards}",
     )
     job = run("--elastic", *shape, "--collective-timeout=8", SCRIPT, folder, STEPS, *faults)
-    assert job.process.wait(PATIENCE_S) == 0
+    assert job.wait() == 0
     said = map(json.loads, re.findall(r"ended: (\{.*\})", job.output))
     ends, size = sorted(said, key=lambda end: end["rank"]), 2 * shards
     survivors, replaced = ends[:size], ends[size:]

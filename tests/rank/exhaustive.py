@@ -1,6 +1,6 @@
 """An exhaustive model of the step protocol, driving the production `Driver` with its own messages.
 
-    python -m tests.rank.exhaustive REPLICAS STAGES STEPS CHANGES [scratch] [gather] [DOUBT] [deals] [walks=N]
+    python -m tests.rank.exhaustive REPLICAS STAGES STEPS CHANGES [scratch] [gather] [DOUBT] [walks=N]
 
 Views come from the production `JobState`. At any moment a coordinator may restart a replica, sit
 one out, admit one (ready or not, at once or at a boundary), regroup, or restart everything from a
@@ -22,9 +22,6 @@ With a DOUBT, the first step is held. `wrong`: the last rank's gradient is wrong
 repeated its batch, and is left out if it has no twin. `bare`: the same, but the first stage can
 repeat nothing. Checked then too: no step is decided with that gradient in it, or with sums that
 were told of different doubts, and a rank repeats only what it was lent.
-
-With `deals`, each step has one more global batch than there are replicas. Checked then too: every
-step that is decided holds each of them once, and a replica's ranks have the same share.
 """
 
 import random
@@ -35,7 +32,6 @@ from typing import NamedTuple
 from firstfault import records
 from firstfault.job.spec import Job
 from firstfault.job.topology import Topology
-from firstfault.rank import shares
 from firstfault.rank.driver import effects
 from firstfault.rank.driver.doubt import NO_DOUBT, Doubt, Repeat
 from firstfault.rank.driver.messages import Checked, Part, Word
@@ -53,7 +49,7 @@ class World(NamedTuple):
     log: tuple  # the coordinators' records
     processes: frozenset
     mail: frozenset  # of (rank, generation, message)
-    board: frozenset  # of (tag, step, rank, state, gradient, repeated, share): parts of sums
+    board: frozenset  # of (tag, step, rank, state, gradient, repeated): the parts of reductions
     decided: frozenset  # of (stage, state)
     saved: frozenset  # of (step, stage)
 
@@ -61,12 +57,11 @@ class World(NamedTuple):
 class Model:
     def __init__(
         self, replicas, stages, steps, changes, scratch=False, gather=False, only=None,
-        wrong=False, bare=False, deals=False,
+        wrong=False, bare=False,
     ):  # fmt: skip
         """`only` narrows the search to one sequence of changes, or of their kinds."""
         self.job = Job(pp=stages, dp=replicas, ranks_per_host=1, hosts=("h",) * replicas * stages)
-        self.batches = (replicas + 1) * deals
-        self.topology, self._processes = Topology(self.job), Processes(steps, gather, self.batches)
+        self.topology, self._processes = Topology(self.job), Processes(steps, gather)
         self.changes, self.scratch, self.gather, self.only = changes, scratch, gather, only
         self.wrong, self.bare = wrong or bare, bare
         self.reached = self._processes.reached
@@ -248,29 +243,18 @@ class Model:
         if isinstance(asked, effects.Align):
             changes = {"weights": parts[asked.source][0]}
         else:
-            if {state for state, *_ in parts.values()} != {shell.weights} or shell.weights == TORN:
+            if {state for state, _, _ in parts.values()} != {
+                shell.weights
+            } or shell.weights == TORN:
                 raise Violation("twins in one view hold different states")
-            if {gradient for _, gradient, *_ in parts.values()} != {shell.weights}:
+            if {gradient for _, gradient, _ in parts.values()} != {shell.weights}:
                 raise Violation("a sum holds a stale gradient")
             members = tuple(map(self.topology.replica, shell.twins))
             doubt, is_wrong = self._doubt(process, asked, members, parts)
-            held = {self.topology.replica(rank): part[3] for rank, part in sorted(parts.items())}
-            is_wrong |= sorted(sum(held.values(), ())) != [*range(self.batches)]
             total = process.driver.view.number, members, key[0], asked.doubt
             changes = {"total": (*total, TORN) if is_wrong else total}
-            if self.batches:
-                doubt, changes = self._deal(process, asked, held, changes)
         call = "reduced", asked.group, None, 0, doubt
         return [self._act(world, process, *call, operation=None, **changes)]
-
-    def _deal(self, process, asked, held, changes):
-        """Twins compare their shares only in a group's first step."""
-        first = process.shell.first
-        first = first if first[:1] == (asked.group,) else (asked.group, asked.step)
-        if first[1] != asked.step or (dealt := shares.deal(held, self.batches)) == held:
-            return NO_DOUBT, changes | {"first": first}
-        own = dealt[process.driver.replica]
-        return Doubt(deals=asked.doubt.deals + 1), {"first": first, "dealt": own}
 
     def _doubt(self, process, asked, members, parts):
         """What a rank would make of its twins' gradients, and whether a wrong one is in its sum."""
@@ -286,7 +270,7 @@ class Model:
             return Doubt(left_out=frozenset([suspect])), True
         repeats = frozenset(Repeat(suspect, by) for by in (members[0], suspect))
         is_mended = repeats <= asked.doubt.repeats & {
-            r for _, _, done, _ in parts.values() for r in done
+            r for *_, done in parts.values() for r in done
         }
         return Doubt(repeats), not is_mended
 
@@ -323,8 +307,7 @@ class Model:
             elif not isinstance(effect, effects.Post):
                 gradient = after.shell.gradient if isinstance(effect, effects.Reduce) else None
                 key = driver._stepping._tag, getattr(effect, "step", -1)
-                shell = after.shell
-                board |= {(*key, after.rank, shell.weights, gradient, shell.repeated, shell.share)}
+                board |= {(*key, after.rank, after.shell.weights, gradient, after.shell.repeated)}
         posts = tuple(Sealed(each) for each in outward if isinstance(each, effects.Post))
         mail |= self._posts(world.log, after, posts) if posts else frozenset()
         if driver.checkpoint and any(

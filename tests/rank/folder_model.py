@@ -33,14 +33,6 @@ class Broken(AssertionError):
     pass
 
 
-def read(folder, view, origin):
-    name = f"shard-{folder._shard}"
-    for copy in folder.copies(view, origin):
-        if (data := folder._disk.get(f"{copy}/{name}")) is not None:
-            return data
-    raise folder.unreadable(view, origin, name)
-
-
 class World(NamedTuple):
     shards: int
     saves: tuple[tuple[int, ...], ...]  # by job, and then by lineage: how many its ranks make
@@ -160,7 +152,7 @@ class Model:
     def load(self, folder, view, rank):
         origin, data = folder.origin(view), []
         if origin:
-            data.append(read(folder, view, origin))
+            folder.read(view, origin, lambda file: data.append(file.read()))
         if self.world.misfit and (rank.job, rank.shard) == (1, self.world.shards - 1):
             folder.give_up(view)
             return rank._replace(ended=True)

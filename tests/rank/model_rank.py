@@ -13,7 +13,6 @@ from msgspec import Struct
 
 from firstfault.job.topology import Topology
 from firstfault.job.view import View
-from firstfault.rank import shares
 from firstfault.rank.driver import effects
 from firstfault.rank.driver.core import Driver
 from firstfault.rank.driver.messages import News
@@ -43,9 +42,6 @@ class Shell:
     total: tuple | None = None  # the latest finished sum
     lent: tuple = ()  # the repeats whose inputs it holds
     repeated: frozenset = frozenset()  # those that it has run in this step
-    share: tuple = ()  # of the global batches, that its gradient is of
-    dealt: tuple = ()
-    first: tuple = ()  # its latest group, and that one's first step
 
 
 @dataclass(eq=False)
@@ -59,8 +55,7 @@ class Process:
 
 
 class Processes:
-    def __init__(self, steps, gathers, batches=0):
-        self._batches = batches
+    def __init__(self, steps, gathers):
         self._steps, self._gathers, self._interned = steps, gathers, {}
         self.reached = set()  # rare paths that were taken
         self.call = cache(self._call)
@@ -94,11 +89,6 @@ class Processes:
     def _next_attempt(self, shell, driver, step=None):
         ends = (driver.step if step is None else step) >= self._steps or driver.is_overtaken
         gradient = shell.loaded or shell.weights
-        if self._batches:
-            replicas = driver.topology.job.dp
-            members = gradient[-1][1] if len(gradient) > 1 else tuple(range(replicas))
-            opening = shares.opening(members, replicas, self._batches)
-            shell = replace(shell, share=opening.get(driver.replica, ()), dealt=())
         return replace(shell, doing="leaving" if ends else "computing", gradient=gradient)
 
     def _carry_out(self, effect, driver, shell, todo, outward):
@@ -143,13 +133,6 @@ class Processes:
                 self.reached.add("repeated" if driver.phase == "stepping" else "repeated while out")
                 answers, repeated = (*shell.answers, effect), shell.repeated | {*effect.repeats}
                 return replace(shell, doing="computing", answers=answers, repeated=repeated)
-            case effects.More():
-                keeps = shell.dealt[: len(shell.share)] == shell.share
-                self.reached.add("took more" if keeps else "gave up its share")
-                if driver.phase != "stepping":
-                    self.reached.add("dealt while out")
-                answers = (*shell.answers, (effect, shell.dealt))
-                return replace(shell, doing="computing", answers=answers, share=shell.dealt)
             case effects.Begin() | effects.Again():
                 return self._begin(effect, driver, shell)
             case effects.Decided():

@@ -30,11 +30,6 @@ class Network:
     def __init__(self, job, seed=0, latency_s=0.002, pauses=(), **pace):
         tables = {"timing": {"step_s": job.timing.step_s, **pace}, "pause": list(pauses)}
         self.workload = Workload(validate(tables, Scenario))
-        # These tests aim at moments of a step or a copy, so no change of a cost may move those.
-        sum_s = (costs := self.workload.costs).sum_s
-        self.workload.costs = costs._replace(
-            weights_s=sum_s / 2, copy_s=sum_s * 44 / 12, reports_s=0, screen_s=0, digest_s=0
-        )
         self.job, self.latency_s, self.random = job, latency_s, random.Random(seed)
         self.state, self.store = JobState(), MemoryStore()
         self._storage = JobStorage(self.store, job.tp * job.cp * job.pp)

@@ -3,7 +3,6 @@
 import pytest
 from msgspec.structs import replace
 
-from firstfault.rank import shares
 from firstfault.rank.driver import core, regroup
 from firstfault.rank.driver.regroup import NOWHERE
 from firstfault.rank.driver.script import Script
@@ -81,27 +80,6 @@ def test_random_schedules_of_larger_jobs_with_a_held_step(size):
     for seed in range(25):
         model.walk(seed)
     assert {"repeated", "copied"} <= model.reached
-
-
-@pytest.mark.parametrize(
-    ("size", "only", "rare"),
-    [
-        ((3, 1, 1, 1), None, "decided in a regroup"),
-        ((2, 1, 2, 2), ["sit out", "admit at once"], "gave up its share"),
-        ((2, 1, 3, 2), REJOIN, "began again"),
-        ((2, 2, 1, 1), ["sit out"], "decided while out"),
-    ],
-    ids=str,
-)
-def test_every_schedule_trains_each_global_batch_once(size, only, rare):
-    assert {"took more", rare} <= explored(*size, only=only, deals=True)
-
-
-def test_random_schedules_of_a_larger_job_with_global_batches():
-    model = Model(3, 2, 3, 6, deals=True)
-    for seed in range(25):
-        model.walk(seed)
-    assert {"took more", "copied"} <= model.reached
 
 
 def caught(words, *size, **options):
@@ -216,12 +194,3 @@ def test_a_regroup_decides_a_wrong_sum_when_a_rank_that_doubts_it_is_prepared(mo
 
     monkeypatch.setattr(Stepping, "prepare", trusting)
     caught("wrong gradient", 2, 1, 1, 1, wrong=True)
-
-
-def test_a_batch_counts_twice_when_a_replica_that_comes_back_keeps_its_share(monkeypatch):
-    def fill_gaps(held, total):
-        return held if len(set().union(*held.values())) == total else deal(held, total)
-
-    deal = shares.deal
-    monkeypatch.setattr(shares, "deal", fill_gaps)
-    caught("wrong gradient", 2, 1, 1, 2, only=["sit out", "admit at once"], deals=True)

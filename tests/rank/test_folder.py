@@ -14,7 +14,6 @@ from firstfault.job.view import Checkpoint, View
 from firstfault.rank.disk import Disk
 from firstfault.rank.folder import Fenced, Folder, UnseenFolderError
 from firstfault.rank.lineages import Shape, Unusable
-from tests.rank.folder_model import read
 
 TWO_STAGES = Shape(tp=1, pp=2)
 KEPT = Path(__file__).parents[1] / "fixtures/checkpoints"
@@ -45,7 +44,9 @@ class Lineage:
         return self
 
     def read(self, shard=0):
-        return read(self.ranks[shard], self.view, self.origin)
+        data = []
+        self.ranks[shard].read(self.view, self.origin, lambda file: data.append(file.read()))
+        return data[0]
 
     def claim(self):
         self.ranks[0].claim(self.view)
@@ -69,19 +70,12 @@ def test_a_rerun_starts_from_the_latest_checkpoint_that_has_all_its_shards(tmp_p
     assert Lineage(tmp_path, 2).origin == Checkpoint(0, 20)
 
 
-def test_pruning_spares_the_last_whole_checkpoint_from_before_a_patrol(tmp_path):
-    job = Lineage(tmp_path, 1).save(10, 20).save(30, shards=[1]).save(40, 50).claim()
-    job.ranks[0].prune(replace(job.view, recorded=Checkpoint(0, 50)), 1, also=(35, -1))
-    assert sorted(each.name for each in tmp_path.glob("*/step-*")) == ["step-20", "step-50"]
-
-
 @pytest.mark.parametrize(("saved", "wanted"), [([10], Checkpoint(0, 10)), ([], None)])
 def test_a_restart_goes_back_past_checkpoints_at_a_break_and_a_rerun_does_not(
     tmp_path, saved, wanted
 ):
     job, last = Lineage(tmp_path, 1).save(*saved).save(13, 14, by_break=True), Checkpoint(0, 14)
     assert not job.prune(last, keep=1)
-    assert job.ranks[0].before_break(job.view, 15) == 10 * len(saved)
     again = Lineage(tmp_path, 1, **restart(1, restore=last))
     assert again.origin == wanted and (not saved or again.read() == b"1 10")
     assert again.ranks[0].correction(again.view) == Checkpoint(1, 10 * len(saved))
@@ -149,39 +143,11 @@ def test_a_rerun_chooses_again_if_a_live_run_prunes_its_checkpoint_as_it_begins(
     assert Lineage(tmp_path, 2).read(1) == b"1 20"
 
 
+@pytest.mark.xfail(strict=True, reason="any of them may be the one that the ledger holds")
 def test_checkpoints_do_not_pile_up_while_no_coordinator_is_reached(tmp_path):
     job = Lineage(tmp_path, 1).save(*range(10, 200, 10))
     job.prune(Checkpoint(0, 10), keep=2)
     assert len(kept(tmp_path)) < 10
-    assert job.ranks[0].kept(job.view) == (190, 180, 170, 40, 30, 20, 10)
-
-
-def test_a_restart_that_finds_its_checkpoint_gone_has_the_next_load_the_one_before(tmp_path):
-    job, named = Lineage(tmp_path, 1).save(*range(10, 200, 10)), Checkpoint(0, 100)
-    job.prune(Checkpoint(0, 10), keep=2)
-    first = Lineage(tmp_path, 1, **restart(1, restore=named))
-    assert first.ranks[1].pass_over(first.view, first.origin) == Checkpoint(0, 40)
-    second = Lineage(tmp_path, 1, **restart(2, restore=named))
-    assert second.read() == b"1 40"
-    assert second.ranks[0].correction(second.view) == Checkpoint(2, 40)
-
-
-def test_the_only_checkpoint_is_never_passed_over(tmp_path):
-    Lineage(tmp_path, 1).save(10)
-    rerun = Lineage(tmp_path, 2)
-    assert rerun.ranks[0].pass_over(rerun.view, rerun.origin) is None
-    assert Lineage(tmp_path, 2, **restart(1)).origin == Checkpoint(0, 10)
-
-
-def test_only_checkpoints_that_a_restart_may_load_keep_their_mean_gradient(tmp_path):
-    job = Lineage(tmp_path, 1).save(10, 20, 30)
-    for step in (10, 20, 30):
-        (tmp_path / f"lineage-0/step-{step}/update-slices-1").mkdir()
-    job.prune(Checkpoint(0, 20), keep=None)
-    assert sorted(each.parent.name for each in tmp_path.glob("*/*/update-*")) == [
-        "step-20",
-        "step-30",
-    ]
 
 
 @pytest.mark.parametrize("held", [0, 10])
@@ -248,7 +214,7 @@ def test_a_restart_whose_checkpoint_is_gone_takes_no_other(tmp_path):
 def test_a_damaged_shard_is_refused_and_the_advice_works(tmp_path):
     Lineage(tmp_path, 1).save(10, 20)
     (shard := tmp_path / "lineage-0/step-20/shard-1").write_bytes(shard.read_bytes()[:-1])
-    with pytest.raises(Unusable, match=r"shard-1 of .*lineage-0/step-20 is missing or damaged"):
+    with pytest.raises(Unusable, match=r"shard 1 of .*lineage-0/step-20 is missing or damaged"):
         Lineage(tmp_path, 2).read(1)
     shutil.rmtree(shard.parent)
     assert Lineage(tmp_path, 3).read(1) == b"1 10"
@@ -429,29 +395,8 @@ def test_a_rank_that_wakes_to_find_its_origin_pruned_does_not_fail_the_job(tmp_p
     Lineage(tmp_path, 1).save(10)
     job = Lineage(tmp_path, 1, **restart(1, restore=Checkpoint(0, 10)))
     with ExitStack() as files:
-        opened = files.enter_context(Disk(tmp_path).opened("lineage-1/parent/shard-1"))
+        opened = job.ranks[1].open(job.view, job.origin, files)
         job.save(20).prune(Checkpoint(1, 20), keep=1)
         assert opened.read() == b"1 10"
     with pytest.raises(Fenced, match="trained on"):
         job.read()
-
-
-def test_a_late_shard_completes_no_checkpoint_that_is_being_cleared(tmp_path, monkeypatch):
-    job, remove = Lineage(tmp_path, 1).save(10).save(20, shards=[0]), Disk.remove
-
-    def after_a_pause(disk, path):
-        with pytest.raises(FileNotFoundError):
-            job.save(20, shards=[1])
-        assert job.ranks[0].latest_complete(job.view) == Checkpoint(0, 10)
-        remove(disk, path)
-
-    monkeypatch.setattr(Disk, "remove", after_a_pause)
-    job.ranks[0].clear_failed(job.view, 30)
-    assert kept(tmp_path) == ["lineage-0/step-10"]
-
-
-def test_nor_does_one_that_was_begun_before(tmp_path):
-    disk = Disk(tmp_path)
-    with ExitStack() as clearing, pytest.raises(FileNotFoundError):
-        disk.create("step-20/shard-1", lambda _: clearing.enter_context(disk.closed("step-20")))
-    assert not disk.names("step-20")

@@ -133,11 +133,6 @@ def test_an_ambiguous_verdict_restarts_both_ends_and_sets_them_aside_as_suspects
     assert {aside.standing for aside in cluster.state.aside.values()} == {"suspect"}
 
 
-def test_a_replica_that_is_only_tied_to_the_broken_one_restarts_where_it_is():
-    plan = Cluster(spares=8, shard=2).fail(verdict("h3"))
-    assert (plan.replicas, sorted(plan.moves)) == ((0, 1), [2, 3])
-
-
 def test_a_host_that_serves_a_healthy_replica_stays():
     plan = Cluster(spares=4, tp=1, pp=3).fail(verdict("h0"))
     assert (plan.replicas, plan.moves) == ((0,), {0: "spare0"})

@@ -1,7 +1,6 @@
 """What `firstfault run` says and does for each thing that the coordinator's status can say."""
 
 import asyncio
-from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -9,7 +8,7 @@ from msgspec.structs import replace
 from firstfault import records
 from firstfault.cli.console import Console
 from firstfault.cli.run.session import Session, Terms
-from firstfault.coordinator.api.errors import Rejected, Unreachable
+from firstfault.coordinator.api.errors import Rejected
 from firstfault.job.spec import Job
 from firstfault.report.models import Status
 from firstfault.wire.members import Location
@@ -74,15 +73,6 @@ def test_it_gives_up_as_soon_as_the_job_is_held_and_advises_no_resume(follow):
 )
 def test_it_stays_with_a_job_that_may_go_on(follow, answer):
     assert follow(TRAINING, answer, answer, TRAINING) == (0, ["the job has finished"])
-
-
-def test_a_command_that_was_paused_in_a_read_does_not_take_the_coordinator_for_lost(monkeypatch):
-    coordinator, console = Coordinator([TRAINING, Unreachable("timed out")]), Console(frozenset())
-    clock = SimpleNamespace(monotonic=lambda: 0.0 if coordinator.answers else 60.0)
-    monkeypatch.setattr("firstfault.cli.run.session.time", clock)
-    session = Session([], coordinator, console, Terms(lasting=False, shutdown_s=0))
-    assert asyncio.run(session.run()) == 0
-    console.close()
 
 
 def test_what_needs_attention_is_said_once(follow):

@@ -85,12 +85,6 @@ class TwoNetworks:
             )
         )
 
-    def throttle(self, host, mbit):
-        """Its training port, each way."""
-        shape = ("root", "tbf", "rate", f"{mbit}mbit", "burst", "128k", "latency", "50ms")
-        _run(*self.prefix(host), "tc", "qdisc", "replace", "dev", "train", *shape)
-        _run(*self.prefix(), "tc", "qdisc", "replace", "dev", f"train-{host}", *shape)
-
     def heal(self):
         self._nft("flush table bridge cuts")
 

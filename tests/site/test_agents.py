@@ -30,12 +30,9 @@ def test_stalled_agents_are_not_blamed_for_trouble_elsewhere(start, trouble):
 
 def test_a_stalled_agent_is_not_blamed_when_its_replica_sits_out(start):
     site = start(pp=1)
-    gate = site.folder / "gate"
-    site.request("h1", f"while not os.path.exists({str(gate)!r}): time.sleep(0.1)")
+    site.request("h1", "time.sleep(5)")
     site.until("h1 pauses", lambda: site.has_obeyed("h1"))
     site.agents["h1"].send_signal(signal.SIGSTOP)
-    site.trains([0, 2], steps=3)
-    gate.touch()
     site.trains([0, 2], steps=TWENTY_SECONDS)
     site.agents["h1"].send_signal(signal.SIGCONT)
     site.is_well()
@@ -76,7 +73,8 @@ def test_a_fault_on_a_host_with_no_agent_restarts_one_replica(start, fault, stan
 
 def test_a_job_whose_agents_are_all_gone_does_not_read_as_healthy(start):
     site = start(dp=2, pp=1, spares=1)
-    site.kill_hosts(*site.agents)
+    for host in site.agents:
+        site.signal_host(host, signal.SIGKILL)
     site.until("an operator is called", lambda: site.status()["attention"])
 
     said = site.command("status", statuses=(4,))

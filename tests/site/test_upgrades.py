@@ -3,6 +3,7 @@
 import ast
 import re
 import shutil
+import signal
 from pathlib import Path
 
 import pytest
@@ -34,7 +35,8 @@ def plant_release(folder, oldest):
 
 
 def restart_coordinator(site, name):
-    site.kill_hosts(name)
+    site.signal_host(name, signal.SIGKILL)
+    site.until(f"{name} has ended", lambda: not site.processes(name))
     site._spawn(name, None, "coordinator", "--name", name)
 
 

@@ -69,8 +69,6 @@ def main():
     spec = importlib.util.spec_from_file_location("example", sys.argv[0])
     example = importlib.util.module_from_spec(spec)
     spec.loader.exec_module(example)
-    if hidden := os.environ.get("SITE_HIDDEN"):  # for larger gradients
-        example.HIDDEN = int(hidden)
     (watch_elastic if hasattr(example, "read_batch") else watch_unchanged)(example)
     example.main()
 

@@ -1,4 +1,4 @@
-"""Runs the integration, or torchtitan alone: faulty_titan.py plain|healthy|kill OPTION...
+"""Runs examples/titan.py, or torchtitan alone: faulty_titan.py plain|healthy|kill OPTION...
 
 Each rank says which batches it has trained on, and at the end saves its stage's weights.
 With `kill`, the second replica's last rank dies in the passes of its third step.
@@ -32,7 +32,8 @@ if not torch.cuda.is_available():  # torchtitan knows only accelerators, and log
 from torchtitan.models import llama3
 from torchtitan.train import Trainer, main
 
-from firstfault.integrations.torchtitan import Trainer as ElasticTrainer
+sys.path[0] = str(Path(__file__).parents[2] / "examples")
+from titan import ElasticTrainer
 
 llama3.llama3_args["debugmodel"] = llama3.TransformerModelArgs(
     dim=32, n_layers=2, n_heads=2, vocab_size=256, multiple_of=32
@@ -40,10 +41,6 @@ llama3.llama3_args["debugmodel"] = llama3.TransformerModelArgs(
 
 
 class Observed(Trainer if mode == "plain" else ElasticTrainer):
-    def batch_generator(self, data):
-        for inputs, labels in super().batch_generator(data):  # replicas' counts of tokens differ
-            yield inputs, labels.masked_fill(labels < labels[0, 0], -100)
-
     def forward_backward_step(self, **batch):
         if mode == "kill" and (self.job.rank, self.job.generation, self.step) == (3, 0, 3):
             os.kill(os.getpid(), signal.SIGKILL)
@@ -55,11 +52,11 @@ class Observed(Trainer if mode == "plain" else ElasticTrainer):
         super().train_step(batches)
         if (
             mode != "plain"
-            and self.job.replica in self.attempt.members
-            and not self.attempt.is_warm_up
+            and self.job.replica in self._attempt.members
+            and not self._attempt.is_warm_up
         ):
             print(f"rank {self.job.rank} trained on {self.read}", flush=True)
-            time.sleep(3 * (len(self.attempt.members) == 1))  # leaves a replacement time to start
+            time.sleep(3 * (len(self._attempt.members) == 1))  # leaves a replacement time to start
 
     def train(self):
         super().train()

@@ -1,4 +1,3 @@
-import os
 import tomllib
 
 import pytest
@@ -23,8 +22,7 @@ def test_a_drawn_scenario_survives_being_written_as_a_file(mode):
 
 
 def test_a_fixed_batch_of_each_class_gets_the_exact_answer():
-    jobs = max(2, len(os.sched_getaffinity(0)) // 3)
-    arguments = ["sim", "fuzz", "--runs", str(EACH_CLASS_FOUR_TIMES), "--jobs", str(jobs)]
+    arguments = ["sim", "fuzz", "--runs", str(EACH_CLASS_FOUR_TIMES), "--jobs", "2"]
     result = CliRunner().invoke(main, arguments)
     assert result.exit_code == 0, result.output
     total = next(line for line in result.output.splitlines() if line.startswith("| all"))

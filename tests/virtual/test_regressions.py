@@ -21,8 +21,11 @@ NAMED_LATE = {
     "first-stage-of-a-lone-pipeline-hangs",
     "gpu-dies-as-it-waits-for-a-dead-host",
     "gpu-dies-as-it-waits-for-a-hung-rank",
+    "hang-and-then-a-crash-of-its-host",
     "hang-behind-a-storage-stall",
+    "hang-in-a-restart-with-long-pauses",
     "mismatch-in-a-storage-stall",
+    "rack-dark-after-a-hang-there",
 }
 
 

@@ -32,15 +32,9 @@ def test_a_root_is_named_by_fifty_seconds_and_swapped_no_sooner_than_the_stall_l
 @pytest.mark.parametrize("elastic", [True, False])
 def test_a_hang_whose_host_then_dies_is_one_stall(elastic):
     faults = fault("gpu_hang", "h3", at_s=5.0), fault("host_crash", "h3", at_s=40.0)
-    verdicts = play(*faults, duration_s=100, elastic=elastic).verdicts
-    assert verdicts[0].at_s <= (5 + 15 if elastic else 40 + 6)
-    assert all(each.hosts == ["h3"] for each in verdicts)
-    assert len(verdicts) <= 2 and all(each.closed == "replaced" for each in verdicts[:-1])
-
-
-def test_nor_does_a_death_that_is_too_fresh_for_an_early_verdict_reset_the_clock():
-    faults = fault("gpu_hang", "h3", at_s=5.0), fault("host_crash", "h3", at_s=52.0)
-    assert play(*faults, elastic=False).verdicts[0].at_s <= 5 + 50
+    first, second = play(*faults, duration_s=100, elastic=elastic).verdicts
+    assert (first.outcome, first.closed) == ("unattributed", "replaced") and first.at_s <= 5 + 50
+    assert second.hosts == ["h3"]
 
 
 def test_a_stop_that_ends_between_its_verdict_and_the_stall_limit_costs_nothing():
@@ -111,30 +105,3 @@ def test_a_stall_whose_proof_the_verifier_rejects_still_gets_a_verdict(monkeypat
     mismatch = fault("collective_mismatch", "h2", at_s=1.0)
     (verdict,) = outcome_of(scene(mismatch, job={"dp": 2}, timing=REAL, duration_s=56)).verdicts
     assert verdict.outcome == "unattributed"
-
-
-def test_a_lone_replacement_that_hangs_as_it_starts_gets_a_verdict_and_keeps_its_allowance():
-    faults = fault("gpu_fatal", "h1"), fault("gpu_hang", "holder:h1", on="plan", of="gpu_fatal")
-    job, timing = {"tp": 1, "pp": 1, "dp": 2}, REAL | {"resync_s": 60.0}
-    outcome = outcome_of(scene(*faults, job=job, timing=timing, duration_s=1 + 2 * 60))
-    assert (outcome.violations, len(outcome.plans)) == ([], 1)
-    assert outcome.verdicts[1].at_s <= 1 + 60 + 50
-
-
-@pytest.mark.parametrize("elastic", [True, False])
-def test_storage_that_stalls_during_a_full_restart_gets_its_verdict_in_time(elastic):
-    stall = fault("common_cause", "all", mode="storage_stall", on="plan", of="gpu_fatal")
-    job, timing = JOB | {"dp": 1, "elastic": elastic}, REAL | {"resync_s": 30.0}
-    scenario = scene(fault("gpu_fatal", "h1"), stall, job=job, timing=timing, duration_s=85)
-    _, second = outcome_of(scenario).verdicts
-    assert second.outcome == "unattributed" and second.at_s <= 1 + 30 + 2 + 50  # and a first step
-
-
-def test_a_stall_keeps_its_clock_when_every_coordinator_and_agent_restarts():
-    outcome = play(
-        fault("path_blackhole", "h0", "h1", at_s=5.0),
-        fault("coord_crash", "all", at_s=35.0, for_s=1.0),
-        fault("reporter_crash", "all", at_s=35.0, for_s=1.0),
-        elastic=False,
-    )
-    assert outcome.verdicts[0].at_s <= 5 + 1 + 50  # its path is not used at once

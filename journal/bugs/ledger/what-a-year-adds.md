@@ -2,7 +2,7 @@
 
 **Found by.** The project's own list of known bugs (K81, with its relatives K82 and K84).
 
-**The ledger** has since been [compacted](../../compacting-the-ledger.md). Before that, we gave a real coordinator a year in which every 10 s step made a checkpoint, which is the most that the job
+**The ledger.** We gave a real coordinator a year in which every 10 s step made a checkpoint, which is the most that the job
 can record. [The figures](../../../docs/performance.md#the-ledger) show nothing that would end it. The worst is the first start on new
 code, which replays every record, so an upgrade that stops all coordinators is an outage of that length. Incidents were
 measured apart, on 80 hosts. At full size a bundle is about 0.3 MB, so 5,000 incidents with up to three bundles each come to

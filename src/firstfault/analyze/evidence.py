@@ -13,8 +13,7 @@ from firstfault.analyze.gaps import Gap
 from firstfault.analyze.identities import Identities, Line
 from firstfault.analyze.log_positions import Endings
 from firstfault.analyze.records import Record
-from firstfault.analyze.stories import Stories
-from firstfault.analyze.story import BLOCKED, NOTICED
+from firstfault.analyze.stories import BLOCKED, NOTICED, Stories
 from firstfault.attribution.bundle import Bundle, Silence
 from firstfault.evidence.events import Cause, Event, Fault, Role
 from firstfault.evidence.logs import stamps

@@ -16,8 +16,7 @@ from firstfault.analyze import giving_up, lateness, outright, rivals
 from firstfault.analyze.identities import Line
 from firstfault.analyze.layout import UNNAMED
 from firstfault.analyze.records import Grade, Record
-from firstfault.analyze.stories import Stories, bare
-from firstfault.analyze.story import BLOCKED, TIMED_OUT, Story
+from firstfault.analyze.stories import BLOCKED, TIMED_OUT, Stories, Story, bare
 from firstfault.analyze.who import Who
 from firstfault.attribution.reach import WITNESSES_NEEDED
 from firstfault.evidence.logs import stamps

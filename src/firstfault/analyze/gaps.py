@@ -16,8 +16,7 @@ from firstfault.analyze import paths
 from firstfault.analyze.collect import EMPTY, Collected, dump_rank
 from firstfault.analyze.logfile import Log
 from firstfault.analyze.names import Names
-from firstfault.analyze.stories import Stories
-from firstfault.analyze.story import Story
+from firstfault.analyze.stories import Stories, Story
 
 _DIGITS = re.compile(r"\d+")
 

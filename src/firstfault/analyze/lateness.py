@@ -8,8 +8,7 @@ job's, with room for the clocks to differ.
 import re
 
 from firstfault.analyze.identities import Line
-from firstfault.analyze.stories import Stories
-from firstfault.analyze.story import TIMED_OUT, Story
+from firstfault.analyze.stories import TIMED_OUT, Stories, Story
 from firstfault.evidence.logs.stamps import CLOCK_SLACK_S
 
 SLOW_STEP_FACTOR = 2  # of the longest of its latest steps

@@ -15,8 +15,7 @@ from collections.abc import Collection
 from msgspec.structs import replace
 
 from firstfault.analyze import waits
-from firstfault.analyze.stories import Stories
-from firstfault.analyze.story import TIMED_OUT, Story
+from firstfault.analyze.stories import TIMED_OUT, Stories, Story
 from firstfault.attribution.bundle import UNTIMED_S
 from firstfault.evidence.positions import Op, Position, RankState
 from firstfault.job.channels import pair_channel

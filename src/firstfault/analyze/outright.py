@@ -14,8 +14,7 @@ from msgspec.structs import replace
 from firstfault.analyze.identities import Line
 from firstfault.analyze.logfile import RIDDEN_OUT_STEPS, Log
 from firstfault.analyze.records import Record
-from firstfault.analyze.stories import Stories, bare
-from firstfault.analyze.story import TIMED_OUT
+from firstfault.analyze.stories import TIMED_OUT, Stories, bare
 from firstfault.analyze.who import NOBODY
 from firstfault.evidence.logs import stamps
 

@@ -22,8 +22,7 @@ from typing import Literal
 from firstfault.analyze.boots import Boots
 from firstfault.analyze.identities import Line
 from firstfault.analyze.logfile import RIDDEN_OUT_STEPS, Log
-from firstfault.analyze.stories import Stories
-from firstfault.analyze.story import TIMED_OUT
+from firstfault.analyze.stories import TIMED_OUT, Stories
 from firstfault.evidence.logs import stamps
 from firstfault.evidence.logs.classify import signature
 from firstfault.evidence.logs.stamps import CLOCK_SLACK_S, Stamp

@@ -17,8 +17,7 @@ from firstfault.analyze.identities import Line
 from firstfault.analyze.layout import UNNAMED
 from firstfault.analyze.log_positions import quiet_hosts
 from firstfault.analyze.records import Record
-from firstfault.analyze.stories import Stories
-from firstfault.analyze.story import TIMED_OUT
+from firstfault.analyze.stories import TIMED_OUT, Stories
 from firstfault.attribution.postmortem import ALIKE, UNALIKE
 
 # A GPU that reads or writes a peer's memory faults when that peer, or the link to it, goes.

@@ -1,8 +1,14 @@
-"""Sorts the lines of all logs by whom they are about."""
+"""Sorts the lines of all logs by whom they are about, and says how each process ended.
+
+Within one process, order is causal order. So the first thing that went wrong for a process, after
+its last steps, says whether it failed by itself or was a victim. Whatever a scheduler's order to
+stop comes before is teardown.
+"""
 
 import statistics
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Sequence
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
@@ -11,16 +17,12 @@ from firstfault.analyze.clocks import Clocks
 from firstfault.analyze.identities import Identities, Line
 from firstfault.analyze.layout import UNNAMED
 from firstfault.analyze.logfile import RIDDEN_OUT_STEPS, Log
-from firstfault.analyze.story import (
-    FAILING_EXITS,
-    NOTICED,
-    TIMED_OUT,
-    Story,
-    tells_of_a_wait,
-)
 from firstfault.analyze.who import NOBODY, Who
 from firstfault.evidence.logs.stamps import CLOCK_SLACK_S, Stamp
 
+TIMED_OUT = frozenset(("collective_timeout", "barrier_timeout", "stall_warning", "peer_lost"))
+BLOCKED = TIMED_OUT | {"pg_status", "remote_closed", "remote_error", "ranks_failed"}
+NOTICED = BLOCKED | {"dump_signal", "store_lost", "sigterm", "ib_flushed"}
 # These describe the host, even when a rank prints them.
 _OF_THE_HOST = frozenset(
     {"port_down", "port_up", "gid_changed", "driver_load", "oom_kill", "gpu_cleanup"}
@@ -33,8 +35,84 @@ _STATEMENTS = frozenset(
     | {"result_changed", "result_repeated", "result_refuted", "result_confirmed"}
 )
 _OF_THE_LAUNCHER = frozenset(("cancelled", "launcher_summary", "node_slow", "unkillable_task"))
+_FAILING_EXITS = frozenset(("worker_exit", "abort"))  # a victim's, or the sequel to an own error
 _OF_GIVING_UP = frozenset(("own_watchdog", "word_of_a_wait"))
 _KERNELS = ("process", "xid", "pci")  # fields that a process does not print of its own crash
+
+
+@dataclass(slots=True)
+class Story:
+    """What one process printed, and what its launcher said of it.
+
+    Lines that name only their host make one story for that host.
+    """
+
+    who: Who
+    lines: list[Line] = field(default_factory=list)  # since its last steps
+    exits: list[Line] = field(default_factory=list)
+    survived: int = 0  # earlier error lines, which the job went on stepping after
+    last_survived: Line | None = None
+    survived_a_wait: bool = False  # by the order of lines, which joining files can upset
+    progress: Line | None = None
+    joined: Line | None = None  # its last line about joining a group
+    steps: dict[str, int] = field(default_factory=dict)  # the last in each of its files
+    logs: list[Log] = field(default_factory=list)
+    cut: bool = False  # its log has lost its end, or its beginning
+
+    @property
+    def last_step(self) -> int:
+        return (self.progress.number("step") or 0) if self.progress else 0
+
+    def first(self, kinds: frozenset[str]) -> Line | None:
+        for line in self.lines:
+            if line.kind in kinds:
+                return line
+        return None
+
+    def joined_after(self, line: Line) -> bool:
+        joined = self.joined
+        return joined is not None and joined.log is line.log and joined.note.last > line.note.last
+
+    @property
+    def blocked(self) -> bool:
+        return any(map(_tells_of_a_wait, self.lines))
+
+    @property
+    def is_whole(self) -> bool:
+        """Whether all that it printed is here, so that its having said nothing means something."""
+        own = (log.who.rank in (None, self.who.rank) for log in self.logs)
+        return any(own) and not self.cut
+
+    @property
+    def failing_exit(self) -> Line | None:
+        """The launcher's word that it ended badly, if that came before any order to stop it."""
+        first = self.exits[0] if self.exits else None
+        failed = first and first.kind in _FAILING_EXITS and first.number("exit_code") != 0
+        return first if failed else None
+
+    @property
+    def own_error(self) -> Line | None:
+        """Its own error, unless it had already noticed trouble elsewhere."""
+        # An exception at the end of a cut log may have been caught, unless the exit confirms it.
+        last_words = not self.cut or self.failing_exit is not None
+        error = None
+        for line in (*self.lines, *self.exits):
+            if line.role == "software" and line.note.of_a_thread:
+                error = error or line  # it stands only if nothing worse follows
+            elif line.role == "software" and (last_words or line.kind != "exception"):
+                error = line
+                if line.kind != "exception":  # it outlived any exception but the last
+                    break
+            elif line.kind in NOTICED or line.kind == "forced_kill" or line.role == "link":
+                break
+        return error
+
+    @property
+    def lived_on(self) -> bool:
+        """Whether it went on to wait like the rest, or had to be stopped."""
+        if not self.who.is_a_process:
+            return self.first(TIMED_OUT) is not None
+        return self.blocked or any(line.kind in ("sigterm", "forced_kill") for line in self.exits)
 
 
 class Stories:
@@ -164,7 +242,7 @@ class Stories:
         return next(iter(self._words_of_waits.get(host, ())), None) or next(ended, None)
 
     def _ended_by_itself(self, exited: Line) -> bool:
-        if exited.kind in FAILING_EXITS:
+        if exited.kind in _FAILING_EXITS:
             return exited.number("exit_code") != 0
         return bool(exited.number("exit_code")) and not self._follows_a_stop(exited)
 
@@ -404,7 +482,7 @@ def _share_unsigned_waits(here: Sequence[Story], ranks: int) -> None:
     It is taken for the words of each rank of the host that failed after it, and said nothing else.
     Where every rank must have printed it, it also shows that they outlived what came before.
     """
-    unsigned = [x for s in here if not s.who.is_a_process for x in s.lines if tells_of_a_wait(x)]
+    unsigned = [x for s in here if not s.who.is_a_process for x in s.lines if _tells_of_a_wait(x)]
     for story in here if unsigned else ():
         if story.who.rank is None or (exited := story.failing_exit) is None or story.blocked:
             continue
@@ -428,6 +506,12 @@ def _may_have_killed(words: Line, killed: Line) -> bool:
     """For a line of another file. A victim's prose about its own wait does not count."""
     text = words.note.text
     return bool(words.who.host) or "kill" in text.lower() or killed.who.host in text
+
+
+def _tells_of_a_wait(line: Line) -> bool:
+    """A hung rank's threads lose the store too, but do not raise that."""
+    raised = line.kind == "store_lost" and line.note.traced and line.who.rank is not None
+    return line.kind in BLOCKED or line.role == "link" or raised
 
 
 def _is_a_tail(log: Log) -> bool:

@@ -11,8 +11,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from firstfault.analyze.dumps import DEFAULT_GROUP, group_label
-from firstfault.analyze.stories import Stories
-from firstfault.analyze.story import TIMED_OUT, Story
+from firstfault.analyze.stories import TIMED_OUT, Stories, Story
 from firstfault.evidence.positions import Op
 from firstfault.job.channels import group_channel, pair_channel
 

@@ -45,12 +45,6 @@ class Silence(Struct, frozen=True, order=True, array_like=True):
     # Of a host that is up, from that same report. What they had done or reached stays so.
     last: tuple[Position, ...] = ()
     kernel_answers: bool = False  # so it may be only its agent that has stalled
-    # Hosts whose handshakes with its kernel now go unanswered, while another kernel answers them.
-    unanswered_by: tuple[str, ...] = ()
-    # How long its replicas have sat out for want of this host alone. None if that was not timed.
-    missed_s: float | None = None
-    # How long its replicas have been due back in the view. None if that was not timed.
-    awaited_s: float | None = None
 
 
 HANG, MISMATCH = "hang", "mismatch"  # the signature of every one
@@ -65,10 +59,10 @@ class Precedent(Struct, frozen=True, array_like=True):
     trained_since: bool  # the ranks that were restarted for it
 
 
-def has_disagreed(bundle: "Bundle", host: str, rank: int) -> bool:
-    """Whether an earlier verdict of this job found that host or rank alone in another operation."""
+def has_disagreed(bundle: "Bundle", host: str) -> bool:
+    """Whether an earlier verdict of this job found that host alone in another operation."""
     earlier = (each.failure for each in bundle.precedents if each.this_job)
-    return any(x.signature == MISMATCH and (x.host == host or x.rank == rank) for x in earlier)
+    return any((each.host, each.signature) == (host, MISMATCH) for each in earlier)
 
 
 class Ruled(Struct, frozen=True, array_like=True):
@@ -85,7 +79,6 @@ class Ruled(Struct, frozen=True, array_like=True):
     trouble: Trouble | None = None
     among: tuple[str, ...] = ()  # if it names nobody: where its ranks or leads are, if it has any
     ranks: tuple[int, ...] = ()  # if it names a host for these ranks' stall
-    failure: Failure | None = None
 
 
 class Bundle(Struct, frozen=True, kw_only=True):
@@ -118,9 +111,6 @@ class Bundle(Struct, frozen=True, kw_only=True):
     lost: Lost | None = None  # if set, the verdict is about these comparisons alone
     # By circle: how long each stall has lasted that has come to its deadline with no verdict.
     overdue_s: dict[int, float] = {}
-    slow_to_start: tuple[str, ...] = ()  # new ranks hold still there, though `resync_s` has passed
-    # Once a rank has given up: how long ago each stalled host's report reached the coordinator.
-    report_ages_s: dict[str, float] = {}
 
     def contents(self) -> dict[str, Event]:
         """Every event that a verdict on this bundle could cite, by id."""
@@ -133,21 +123,6 @@ class Bundle(Struct, frozen=True, kw_only=True):
 def rules_out_a_cut(open_s: float, waited_s: float) -> bool:
     """The part of a wait that nobody probed may have been a cut. TCP then waits as long again."""
     return open_s >= min(waited_s - open_s, MAX_BACK_OFF_S)
-
-
-def stood_before(bundle: Bundle, peer: Position, waiter: Position) -> bool:
-    """Whether the peer had made its last move while this waiter could still go on.
-
-    A peer that came later may have been held up elsewhere, and so be why the waiter gave up.
-    """
-    if waiter.state != "failed" or bundle.final:
-        return True
-    job, view = bundle.job, bundle.views[-1]
-    peer_s, waiter_s = (
-        at.still_s + bundle.report_ages_s.get(view.holder(job, at.rank // job.ranks_per_host), 0.0)
-        for at in (peer, waiter)
-    )
-    return peer_s >= waiter_s - waiter.failed_after_s + job.timing.ping_s
 
 
 class _Header(Struct):

@@ -70,7 +70,7 @@ class Case:
         for lead in (*self.leads, *(Lead(x.hosts, x.summary) for x in self.drafts if x.hosts)):
             where = lead.hosts or lead.among
             for circle in self.facts.circles(where) if where else (TRAINING,):
-                if circle not in self.facts.bundle.views[-1].parked:
+                if circle not in self.facts.view.parked:
                     found.setdefault(circle, []).append(lead)
         return found
 

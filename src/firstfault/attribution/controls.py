@@ -7,13 +7,10 @@ really made decide: a member that has entered a collective is past any member th
 All that is asked of a group is worked out once, so a job-wide stall costs one pass over the job.
 """
 
-import weakref
-from collections.abc import Callable, Iterable, Sequence
-from functools import cache, cached_property, partial
+from collections.abc import Iterable, Sequence
+from functools import cache, cached_property
 from itertools import islice
 from math import inf
-from types import MethodType
-from typing import TypeVar, cast
 
 from firstfault.attribution.facts import TRAINING, Facts
 from firstfault.attribution.graph import WaitGraph
@@ -30,8 +27,6 @@ LATEST_S = OVERDUE_FACTOR * 45.0  # a verdict on a stall this long still comes w
 SAMPLED_HOSTS = 8  # of those that start together, to see whether most have loaded
 
 Point = tuple[str, int, int]
-
-_T = TypeVar("_T")
 
 
 def progress(position: Position) -> tuple[int, int]:
@@ -57,25 +52,19 @@ def _is_first_stage(position: Position) -> bool:
     return len(pairs) > 1 and all(min(pair) == position.rank for pair in pairs)
 
 
-def _remembered(method: Callable[..., _T]) -> Callable[..., _T]:
-    """With no cycle, since a deciding process seldom collects those, and a case is megabytes."""
-    bound = cast(MethodType, method)
-    return cache(partial(bound.__func__, weakref.proxy(bound.__self__)))
-
-
 class Controls:
     def __init__(self, facts: Facts, graph: WaitGraph) -> None:
         self._facts, self._graph = facts, graph
         self.wanted: set[str] = set()  # hosts of twins that have not reported
         self.timed: set[str] = set()  # hosts of twins whose pauses time a suspect
-        self._training = _remembered(self._find_training)
-        self._most_have_loaded = _remembered(self._find_most_have_loaded)
-        self._member_may_move = _remembered(self._find_member_may_move)
-        self._furthest = _remembered(self._find_furthest)
-        self._pauses = _remembered(self._find_pauses)
-        self._idle_at = _remembered(self._find_idle_at)
-        self._is_crowded = _remembered(self._find_is_crowded)
-        self._hosts_if_alike = _remembered(self._find_hosts_if_alike)
+        self._training = cache(self._find_training)
+        self._most_have_loaded = cache(self._find_most_have_loaded)
+        self._member_may_move = cache(self._find_member_may_move)
+        self._furthest = cache(self._find_furthest)
+        self._pauses = cache(self._find_pauses)
+        self._idle_at = cache(self._find_idle_at)
+        self._is_crowded = cache(self._find_is_crowded)
+        self._hosts_if_alike = cache(self._find_hosts_if_alike)
 
     def twins(self, rank: int) -> list[int]:
         """Those that train."""
@@ -192,8 +181,7 @@ class Controls:
         if known_s < inf and peers and self._known_past_s(at, peers) == inf:
             controls, known_s = topology.tensor_group(at.rank), inf  # they ran the same code too
         where = at.step, at.enqueued, bool(at.pending), at.between_steps
-        # The control need be no twin, as when those all load. What it shared counts all the same.
-        pauses = self._pauses(controls).get(where) or self._pauses((control.rank,)).get(where, [])
+        pauses = self._pauses(controls).get(where, [])
         # Ranks of its own host may share its trouble, so any other comes first.
         elsewhere = (each for each in pauses if topology.place(each[1]) != topology.place(at.rank))
         pause, rank = next(elsewhere, pauses[0] if pauses else (None, 0))

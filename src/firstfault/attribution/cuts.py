@@ -5,7 +5,6 @@ begin only once ranks have waited, so a wait that began just before them times i
 groups of hosts is judged as a whole, by its sides.
 """
 
-from functools import partial
 from itertools import islice
 
 from firstfault.attribution.bundle import rules_out_a_cut
@@ -15,13 +14,11 @@ from firstfault.attribution.reach import WITNESSES_NEEDED
 from firstfault.attribution.results import NOBODY, Draft, Lead, Need, Results
 from firstfault.attribution.sides import Side, Sides
 from firstfault.attribution.unreachable import absent, is_needed, probe_link, stuck_between
-from firstfault.attribution.verdict import Link, Proof, Shape
+from firstfault.attribution.verdict import Link, Proof
 from firstfault.evidence.positions import REFUSAL_GAP_S, Probe
-from firstfault.job.spec import MAX_SETTLING_S, OUTAGE_S
-from firstfault.job.switches import fabric_of
+from firstfault.job.spec import MAX_SETTLING_S
 
 MAX_PROBERS = 256  # ranks, of a large group that waits for a few hosts
-MAX_UNREPORTED_HOSTS = 32  # that are heard; to probe more would put their reports further behind
 MAX_TESTED_SIDE = 128  # hosts; a larger side is not asked to show that it is enclosed
 MAX_FULLY_PROBED_JOB = 32  # hosts; in a larger job, a host's side is looked for in its rack
 
@@ -84,26 +81,17 @@ def _judge_host(case: Case, host: str, failed: dict[str, Probe]) -> Results:
     mending = case.reach.newly_reached(failed)
     yield _has_it_lasted(case, mending)
     sure = sum(case.reach.shows_its_own_way(prober, host) for prober in failed)
-    is_sure = not mending and sure >= min(WITNESSES_NEEDED, len(failed))
-    if is_sure and case.facts.past_limit(window_s):
-        yield _unreachable(case, host, failed, window_s, "unreachable")
+    if mending or sure < min(WITNESSES_NEEDED, len(failed)) or not case.facts.past_limit(window_s):
+        witnesses = sorted(failed)[: WITNESSES_NEEDED + 1]
+        yield Need(ages=witnesses)
+        yield Need(witnesses=[host])  # those that have probed it so far may be the ones cut off
+        yield Need(probers=witnesses, targets=witnesses)
+        yield from _look_for_company(case, host)
+        yield Lead((host,), "no probe reaches it", lasted_s=window_s)
         return
-    witnesses, unreached_s = sorted(failed)[: WITNESSES_NEEDED + 1], case.reach.unreached_s(host)
-    yield Need(ages=witnesses)
-    yield Need(witnesses=[host])  # those that have probed it so far may be the ones cut off
-    yield Need(probers=witnesses, targets=witnesses)
-    yield from _look_for_company(case, host)
-    early = partial(_unreachable, case, host, failed, unreached_s, "outage")
-    origin = early if is_sure and unreached_s >= OUTAGE_S else None
-    yield Lead((host,), "no probe reaches it", lasted_s=window_s, origin=origin)
-
-
-def _unreachable(
-    case: Case, host: str, failed: dict[str, Probe], window_s: float, shape: Shape
-) -> Draft:
     summary = f"no host can reach {host} on the training network"
     events, links = case.facts.cite(*sorted(failed)), [probe_link(case, host, failed)]
-    return absent(case, "unreachable_host", summary, [host], window_s, events, links, shape)
+    yield absent(case, "unreachable_host", summary, [host], window_s, events, links)
 
 
 def _has_it_lasted(case: Case, newly_reached: set[str]) -> Need:
@@ -119,11 +107,7 @@ def _look_for_company(case: Case, host: str) -> Results:
     facts, place = case.facts, case.facts.places.get(host)
     if place is None or host in facts.silences:
         return
-    count, fabric = len(facts.job.hosts), fabric_of(facts.job.switches)
-    if count > MAX_FULLY_PROBED_JOB and host in fabric:
-        rack = sorted(fabric.under(fabric.leaf(host)) & facts.places.keys())
-        yield Need(probers=[host], targets=rack[:MAX_TESTED_SIDE])
-        return
+    count = len(facts.job.hosts)
     size = min(facts.job.hosts_per_rack, MAX_TESTED_SIDE) if count > MAX_FULLY_PROBED_JOB else count
     first = place - place % size
     near = range(first, min(first + size, count))
@@ -189,7 +173,7 @@ def _judge_path(case: Case, ends: tuple[str, ...], is_mending: bool) -> Results:
     facts, reach, timing = case.facts, case.reach, case.facts.timing
     yield Need(witnesses=ends)
     yield Need(probers=ends, targets=ends)  # either end may lose its agent before the limit
-    timed = ((_path_s(case, by, probe), by, probe) for by, probe in reach.between(*ends))
+    timed = ((_cut_s(case, by, probe), by, probe) for by, probe in reach.between(*ends))
     window_s, prober, probe = max(timed, key=lambda each: each[:2])
     doubtful = [end for end in ends if not reach.answers_others(end, probe.for_s)]
     # A tiny job has no third host to ask. Even so, a refusal may be older than the silence.
@@ -271,16 +255,6 @@ def _cut_s(case: Case, prober: str, probe: Probe) -> float:
     return window_s - timing.ping_s  # it may have opened since the last ping
 
 
-def _path_s(case: Case, prober: str, probe: Probe) -> float:
-    """An agent counts only its waking time. If that was all a cut, its kernel's count will do."""
-    facts, window_s = case.facts, _cut_s(case, prober, probe)
-    resending = facts.snapshots[prober].resending
-    stuck_s = max((each.stuck_s for each in resending if each.host == probe.host), default=0.0)
-    still_s = max((each.still_s for each in facts.positions_on(prober)), default=stuck_s)
-    has_slept = stuck_s > still_s + facts.timing.stall_limit_s
-    return stuck_s if has_slept and still_s <= window_s + facts.timing.settle_s else window_s
-
-
 def _holds_traffic(case: Case, one: str, other: str) -> bool:
     """Ranks that heal, or that nobody reports, do not show whom they wait on."""
     facts, topology = case.facts, case.facts.topology
@@ -296,12 +270,9 @@ def _holds_traffic(case: Case, one: str, other: str) -> bool:
 
 def _ask_for_probes(case: Case) -> Results:
     facts = case.facts
-    owed = {node: facts.hosts(node.blockers) for node in case.graph.open_ended}
-    few = (hosts for hosts in owed.values() if len(hosts) <= MAX_AMBIGUOUS_HOSTS)
-    unreported = set[str]().union(*few) - facts.silences.keys()
-    for node, owing in owed.items():
-        is_backlog = len(unreported) > MAX_UNREPORTED_HOSTS and not unreported.isdisjoint(owing)
-        if len(owing) > MAX_AMBIGUOUS_HOSTS or is_backlog:
+    for node in case.graph.open_ended:
+        owing = facts.hosts(node.blockers)
+        if len(owing) > MAX_AMBIGUOUS_HOSTS:
             continue  # their reports are merely on their way
         hosts = case.hosts_in(node)
         is_small = len(hosts) <= MAX_AMBIGUOUS_HOSTS

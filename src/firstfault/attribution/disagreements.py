@@ -48,9 +48,8 @@ def _is_in_doubt(case: Case, node: Node, usual: str) -> bool:
 
     A restart wipes that out, so it also serves if the odd one has already been found so.
     """
-    odd = [w.rank for w in node.waiters if w.pending[0].name != usual]
-    hosts = case.facts.hosts(odd)
-    if len(hosts) == 1 and all(has_disagreed(case.facts.bundle, hosts[0], rank) for rank in odd):
+    odd = case.facts.hosts(w.rank for w in node.waiters if w.pending[0].name != usual)
+    if len(odd) == 1 and has_disagreed(case.facts.bundle, odd[0]):
         return False
     most = [w for w in node.waiters if w.pending[0].name == usual]
     is_usual = node.op.seq > 1 if case.facts.bundle.final else any(each.familiar for each in most)
@@ -62,9 +61,7 @@ def cycles(case: Case, circle: int) -> Results:
     facts = case.facts
     cycle = [node for node in case.graph.cycles if facts.circle(node.lowest) == circle]
     waiters = [waiter for node in cycle for waiter in node.waiters]
-    # A batch only seems to close a cycle if it may wait, however far along, for a rank outside.
-    ahead = {case.graph.node_of[rank] for node in cycle for rank in node.blockers}
-    if not waiters or (any(node.is_batch for node in cycle) and not ahead.issubset(cycle)):
+    if not waiters:
         return
     if not all(map(facts.overdue, waiters)):
         hosts, lasted_s = facts.hosts(w.rank for w in waiters), min(map(facts.lasted_s, waiters))

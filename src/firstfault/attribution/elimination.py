@@ -5,14 +5,12 @@ other draft or lead that could be as old, and only over paths that probes show t
 """
 
 from collections.abc import Iterable, Sequence
-from functools import partial
 
-from firstfault.attribution.bundle import stood_before
 from firstfault.attribution.case import Case, name_hosts, name_op, name_ranks, outcome_for
 from firstfault.attribution.graph import Node
 from firstfault.attribution.results import NOBODY, Draft, Lead, Need, Results
 from firstfault.attribution.stalls import with_noted_record
-from firstfault.attribution.verdict import Link, Proof, Shape
+from firstfault.attribution.verdict import Link, Proof
 from firstfault.evidence.positions import Position
 from firstfault.job import channels
 
@@ -56,11 +54,7 @@ def inside_operations(case: Case, circle: int) -> Results:
             lasted_s = min(map(facts.lasted_s, sink.waiters))
             if channels.label(sink.op.channel) == "regroup":
                 lasted_s = min(lasted_s, _view_age_s(case, sink))
-            limit_s = max(map(facts.stop_limit_s, sink.waiters))
-            is_origin = len(hosts) == 1 and lasted_s >= limit_s
-            is_origin = is_origin and all(map(case.reach.vouches_for, sink.waiters))
-            early = partial(_stuck_draft, case, sink, hosts, limit_s, "stop")
-            yield Lead(hosts, because, lasted_s=lasted_s, origin=early if is_origin else None)
+            yield Lead(hosts, because, lasted_s=lasted_s)
 
 
 def _is_stuck(case: Case, waiter: Position) -> bool:
@@ -85,7 +79,7 @@ def _view_age_s(case: Case, sink: Node) -> float:
 
 
 def _timed_out_on_open_paths(case: Case, sink: Node) -> bool:
-    """Whether all came in time, and probes got through for the second half of its time-out."""
+    """Whether its peers finished, and probes got through for the second half of its time-out."""
     facts, is_local = case.facts, len(case.hosts_in(sink)) == 1
     for waiter in sink.waiters:
         host, timeout_s = facts.host(waiter.rank), facts.timeout_s(waiter)
@@ -97,18 +91,7 @@ def _timed_out_on_open_paths(case: Case, sink: Node) -> bool:
         was_open = is_local or waiter.still_s <= open_s + unprobed_s
         if waited_s < TIMED_OUT_SHARE * timeout_s or not was_open:
             return False
-    if sink.finished:
-        return _control(case, sink) is not None
-    return is_local and all(_came_in_time(case, sink, each) for each in sink.waiters)
-
-
-def _control(case: Case, sink: Node) -> Position | None:
-    peers = filter(None, map(case.facts.positions.__getitem__, sink.finished))
-    return next((peer for peer in peers if _came_in_time(case, sink, peer)), None)
-
-
-def _came_in_time(case: Case, sink: Node, member: Position) -> bool:
-    return all(stood_before(case.facts.bundle, member, waiter) for waiter in sink.waiters)
+    return is_local or bool(sink.finished)
 
 
 def _all_reached(case: Case) -> list[Node]:
@@ -135,13 +118,11 @@ def paths_are_open(case: Case, hosts: Iterable[str]) -> bool:
     )
 
 
-def _stuck_draft(
-    case: Case, sink: Node, hosts: tuple[str, ...], limit_s: float, shape: Shape = "stall"
-) -> Draft:
+def _stuck_draft(case: Case, sink: Node, hosts: tuple[str, ...], limit_s: float) -> Draft:
     facts = case.facts
     stuck = [waiter for waiter in sink.waiters if facts.host(waiter.rank) in hosts]
     ranks = tuple(waiter.rank for waiter in stuck)
-    control = _control(case, sink)
+    control = next(filter(None, map(facts.positions.__getitem__, sink.finished)), None)
     links = [case.entered(stuck[0], "never finished")]
     if control:
         peer = facts.host(control.rank)
@@ -159,7 +140,7 @@ def _stuck_draft(
         f"{name_op(sink.op)}, {how}",
         hosts=hosts if named else (),
         ranks=ranks if named else (),
-        proof=Proof(shape, window_s, limit_s, facts.cite(*hosts), None, witness)
+        proof=Proof("stall", window_s, limit_s, facts.cite(*hosts), None, witness)
         if named
         else NOBODY,
         links=links,

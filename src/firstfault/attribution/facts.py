@@ -8,7 +8,6 @@ fenced generation is left out.
 
 from collections.abc import Iterable
 from itertools import groupby
-from math import inf
 from operator import attrgetter
 
 from msgspec.structs import astuple, replace
@@ -17,10 +16,9 @@ from firstfault.attribution.bundle import FIRST_CERTIFIED_RULES, HURRIED_LIMIT_S
 from firstfault.attribution.verdict import Witness
 from firstfault.evidence.events import SYMPTOM_ROLES, Event
 from firstfault.evidence.positions import UNWATCHED_S, Position
-from firstfault.job.spec import MAX_STALL_LIMIT_S, MIN_STOP_S, SETTLED_FACTOR, Timing
+from firstfault.job.spec import MAX_STALL_LIMIT_S, SETTLED_FACTOR, Timing
 from firstfault.job.topology import Topology
 from firstfault.job.view import View
-from firstfault.job.worlds import Worlds
 
 STOPPED = frozenset(("failed", "crashed", "terminated", "finished"))
 TRAINING = -1  # the circle of the replicas that train; any other is one replica's number
@@ -99,14 +97,12 @@ class _Hurried(Timing, frozen=True):
 class Facts:
     def __init__(self, bundle: Bundle, settle_share: float = 1.0, hurried: bool = False) -> None:
         self.bundle = bundle
-        self.worlds = Worlds(bundle.job)  # to the rules, each is one replica
-        self.job = self.worlds.job
+        self.job = bundle.job
         self.timing = _Hurried(*astuple(self.job.timing)) if hurried else self.job.timing
         self.is_hurried = hurried
         self.ruled = [each for each in bundle.ruled if not each.early]  # so that it sways no plan
-        self.named = {host for each in bundle.ruled for host in each.hosts}  # early ones too
-        self.topology = self.worlds.topology
-        self.view = self.worlds.view(bundle.views[-1])
+        self.topology = Topology(bundle.job)
+        self.view = bundle.views[-1]
         # Earlier releases asked fewer questions, and judged as soon as their own limits passed.
         self.is_older = bundle.rules_version < FIRST_CERTIFIED_RULES
         self.places = self.view.places(self.job)
@@ -185,7 +181,7 @@ class Facts:
 
     def _generations(self) -> list[int]:
         """By rank."""
-        width, generations = self.worlds.plain.width, [self.view.lineage] * self.job.ranks
+        width, generations = self.topology.width, [self.view.lineage] * self.job.ranks
         for replica, generation in self.view.generations.items():
             for shard in range(0, self.topology.shards if 0 <= replica < self.job.dp else 0, width):
                 first = self.topology.rank(replica, shard)
@@ -231,15 +227,13 @@ class Facts:
         return place is not None and not self.replicas_at(place).isdisjoint(self.view.healing)
 
     def circle(self, rank: int) -> int:
-        return self._circle_of(self.topology.replica(rank))
-
-    def _circle_of(self, replica: int) -> int:
-        return TRAINING if self.view.trains(replica) else replica * self.worlds.size
+        replica = self.topology.replica(rank)
+        return TRAINING if self.view.trains(replica) else replica
 
     def circles(self, hosts: Iterable[str]) -> set[int]:
         places = (self.places[host] for host in hosts if host in self.places)
         replicas = (replica for place in places for replica in self.replicas_at(place))
-        return set(map(self._circle_of, replicas))
+        return {TRAINING if self.view.trains(replica) else replica for replica in replicas}
 
     def waits_inside(self, position: Position) -> bool:
         """Whether it waits within its replica, and so goes on waiting whatever views come."""
@@ -263,12 +257,6 @@ class Facts:
     def overdue(self, position: Position) -> bool:
         limit_s = self.timing.overdue_after_s(position.usual_s, position.timeout_s)
         return position.still_s - position.allowed_s >= limit_s
-
-    def stop_limit_s(self, at: Position) -> float:
-        """How long it must be still for an early verdict, for which its replica must be out."""
-        is_in_a_step = at.state == "running" and not (at.between_steps or at.joining)
-        sits_out = is_in_a_step and self.heals(at.rank)
-        return max(MIN_STOP_S, self.timing.stopped_after_s(at.usual_s)) if sits_out else inf
 
     def lasted_s(self, position: Position, window_s: float | None = None) -> float:
         """Its stall, on a clock by which one that is usually still for long is due no sooner."""

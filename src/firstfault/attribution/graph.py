@@ -48,11 +48,6 @@ class Node:
         return channels.label(self.op.channel) == "check"
 
     @property
-    def is_batch(self) -> bool:
-        """Its rank waits for at least one of the members, and nothing shows for which."""
-        return self.op.channel.startswith(channels.PEERS_OF)
-
-    @property
     def is_collective(self) -> bool:
         return ">" not in self.op.channel
 
@@ -87,8 +82,7 @@ class WaitGraph:
         self.idle: list[Position] = []  # hold still, and wait on nobody
         self.node_of: list[Node | None] = [None] * facts.job.ranks  # by waiter
         self.nodes = self._gather_waiters()
-        seen = map(facts.worlds.view, facts.bundle.views)
-        views = {view.number: {*view.healing, *view.parked} for view in seen}
+        views = {view.number: {*view.healing, *view.parked} for view in facts.bundle.views}
         for node in self.nodes:
             out = views.get(node.view, views[facts.view.number])
             joining = facts.topology.replica(node.lowest) in out

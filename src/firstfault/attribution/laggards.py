@@ -4,19 +4,15 @@ from collections import Counter
 from datetime import UTC, datetime
 from statistics import fmean
 
-from firstfault.attribution import slow_links
 from firstfault.attribution.bundle import RULES_VERSION, Bundle
 from firstfault.attribution.slow import MAX_UPSETS, NAMED_RATIO, slowdown
 from firstfault.attribution.verdict import Finding, Link, Proof, Trouble, Verdict
-from firstfault.evidence.laggards import Laggard, LaggingHost, Losses, Slowness, Upsets
-from firstfault.evidence.links import SlowLink
+from firstfault.evidence.laggards import Laggard, Losses, Slowness, Upsets
 from firstfault.job.topology import Topology
 
 
 def verdict(bundle: Bundle, seen: Laggard) -> Verdict | None:
     """None if what was seen is too little to name the host."""
-    if isinstance(seen, SlowLink):
-        return slow_links.verdict(bundle, seen)
     job, view = bundle.job, bundle.views[-1]
     place = view.places(job).get(seen.host)
     words = _words(seen)
@@ -43,7 +39,7 @@ def verdict(bundle: Bundle, seen: Laggard) -> Verdict | None:
     )
 
 
-def _words(seen: LaggingHost) -> tuple[str, tuple[Link, ...]] | None:
+def _words(seen: Laggard) -> tuple[str, tuple[Link, ...]] | None:
     if isinstance(seen, Slowness):
         return _slow(seen)
     return _flaky(seen) if isinstance(seen, Upsets) else _lossy(seen)

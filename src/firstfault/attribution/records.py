@@ -45,7 +45,7 @@ _ENDED = {
 
 def fatal_records(case: Case) -> Results:
     trusted = [event for event in case.open_faults if event.is_fatal_record]
-    trusted.sort(key=lambda event: not event.shows_a_fault)
+    trusted.sort(key=lambda event: event.is_link_record)
     for event in (*trusted, *_caused_by(case, "lost")):
         if event.host in case.blamed:
             continue
@@ -223,8 +223,6 @@ def record_draft(
         ended=_ENDED.get(event.kind, "{was} killed by a signal").format(was=was),
         its=its,
     )
-    if event.is_repeated_record:
-        summary += ", unless that undated line is from before its release"
     chain = [Link("record", event.host, event.text, (event.id,)), *links]
     witness = facts.witness(control) if control else None
     return Draft(
@@ -233,7 +231,7 @@ def record_draft(
         hosts=(event.host,),
         ranks=tuple(ranks),
         proof=Proof("record", events=(event.id,), control=witness),
-        is_broken=event.shows_a_fault,
+        is_broken=event.is_fatal_record and not event.is_link_record,
         links=[*chain, case.got_past(control)] if control else chain,
         ends=_not_victims(case, event),
         trouble=_TROUBLE[cause],

@@ -6,7 +6,6 @@ from firstfault.attribution.case import MAX_AMBIGUOUS_HOSTS, Case, name_hosts
 from firstfault.attribution.facts import TRAINING
 from firstfault.attribution.results import NOBODY, Draft, Lead, Need, Results
 from firstfault.attribution.verdict import Link
-from firstfault.job.spec import MAX_STALL_LIMIT_S
 
 MAX_ASKED_HOSTS = 128  # when more have not reported, their reports are merely late
 MIN_SHARING_REPLICAS = 3
@@ -64,20 +63,6 @@ def no_root(case: Case) -> Results:
         may_resume=not is_over and stalled_s < patience_s,
         check=_still_open(case.leads),
     )
-
-
-def late_starts(case: Case) -> Results:
-    """A restart should take `resync_s`. Its further allowance puts off only its plan."""
-    facts, timing = case.facts, case.facts.timing
-    yield Need(ages=facts.bundle.slow_to_start)
-    for host in facts.bundle.slow_to_start:
-        for at in facts.positions_on(host):
-            is_declared = at.allowed_s > timing.start_up_s + MAX_STALL_LIMIT_S
-            if at.state == "loading" and not (at.pending or at.awaits or is_declared):
-                own_s = case.controls.unexcused_s(at) + at.allowed_s
-                past_s = own_s + max(0.0, (at.loaded_s or 0.0) - at.still_s) - timing.resync_s
-                because = f"rank {at.rank} on {host} is still starting, well past `timing.resync_s`"
-                yield Lead((), because, (host,), min(own_s, past_s))
 
 
 def overdue(case: Case, circles: set[int]) -> Iterator[Draft]:

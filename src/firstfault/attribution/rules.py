@@ -15,8 +15,6 @@ from firstfault.attribution import (
     earlier,
     elimination,
     laggards,
-    mute,
-    origins,
     ports,
     postmortem,
     records,
@@ -32,7 +30,6 @@ from firstfault.attribution.bundle import RULES_VERSION, Bundle
 from firstfault.attribution.case import Case, Rule
 from firstfault.attribution.results import Draft, Lead, Results
 from firstfault.attribution.verdict import Finding, Verdict, common_claim
-from firstfault.job.switches import fabric_of
 
 # These rest on the root's own facts, so each holds whatever else is going on.
 FIRST_HAND: tuple[Rule, ...] = (
@@ -52,13 +49,6 @@ FIRST_HAND: tuple[Rule, ...] = (
 )
 # Other trouble could look like any of these, so each is tried only in a circle that has none yet.
 BY_ELIMINATION = (disagreements.cycles, unseen.unseen_hosts)
-LAST: tuple[Rule, ...] = (
-    rootless.failed_job,
-    rootless.no_root,
-    mute.kept_out,
-    silence.silent_leavers,
-    rootless.late_starts,
-)
 
 _STRENGTH = ("attributed", "ambiguous", "unattributed")
 
@@ -81,7 +71,8 @@ def examine(bundle: Bundle, hurried: bool = False) -> Case:
             f"and this release has version {RULES_VERSION}"
         )
     case = Case(bundle, hurried=hurried)
-    for rule in postmortem.RULES if bundle.final else (*FIRST_HAND, _eliminate, *LAST):
+    last = (rootless.failed_job, rootless.no_root, silence.silent_leavers)
+    for rule in postmortem.RULES if bundle.final else (*FIRST_HAND, _eliminate, *last):
         case.take(rule(case))
     return case
 
@@ -96,14 +87,14 @@ def _eliminate(case: Case) -> Results:
 
 
 def conclude(case: Case) -> Verdict | None:
-    verdict = _strongest(case, case.drafts) or _strongest(case, origins.origins(case))
-    return verdict or _at_the_deadline(case)
+    return _strongest(case, case.drafts) or _at_the_deadline(case)
 
 
 def _at_the_deadline(case: Case) -> Verdict | None:
     """A stall gets the proof that is all but complete, or else a verdict that names nobody."""
     facts = case.facts
-    if not (circles := set(facts.bundle.overdue_s)):
+    circles = {each for each in facts.bundle.overdue_s if not earlier.answers(facts, each)}
+    if not circles:
         return None
     hurried = examine(facts.bundle, hurried=True)
     is_ours = any(not circles.isdisjoint(earlier.circles_of(facts, x)) for x in hurried.drafts)
@@ -111,8 +102,7 @@ def _at_the_deadline(case: Case) -> Verdict | None:
     early = [replace(each, early=True) for each in hurried.drafts if is_ours]
     if verdict := _strongest(hurried, early):
         return verdict
-    unanswered = {each for each in circles if not earlier.answers(facts, each)}
-    return _strongest(case, list(rootless.overdue(case, unanswered)))
+    return _strongest(case, list(rootless.overdue(case, circles)))
 
 
 def _strongest(case: Case, drafts: list[Draft]) -> Verdict | None:
@@ -159,14 +149,17 @@ def _weakness(draft: Draft) -> tuple[bool, int]:
 
 
 def _switches(case: Case, drafts: list[Draft]) -> tuple[str, ...]:
-    """Those whose hosts in the job, if there are several, have all left the network."""
+    """The racks whose hosts in the job, if there are several, have all left the network."""
     facts = case.facts
     away = {host for draft in drafts if draft.trouble == "absent" for host in draft.hosts}
     if len(away) < 2:
         return ()
-    gone = away.union(facts.silences, *(each.hosts for each in facts.ruled if each.away))
-    sound = (host for host in facts.places if host not in gone and facts.is_running(host))
-    return tuple(fabric_of(facts.job.switches).enclosing(away, sound))
+    racks: dict[int, list[str]] = {}
+    for place, host in enumerate(facts.job.hosts):
+        if host in away or facts.is_running(host):
+            racks.setdefault(facts.topology.rack(place), []).append(host)
+    dark = (rack for rack, hosts in racks.items() if len(hosts) > 1 and away.issuperset(hosts))
+    return tuple(f"rack{rack}" for rack in dark)
 
 
 def _summary(drafts: list[Draft], switches: tuple[str, ...]) -> str:
@@ -174,5 +167,6 @@ def _summary(drafts: list[Draft], switches: tuple[str, ...]) -> str:
     if len(drafts) > 3:
         summary += f"; and {len(drafts) - 3} more"
     if switches:
-        summary += f". That is every host under {', '.join(switches)}: check its switch and power"
+        racks = ", ".join(name.replace("rack", "rack ") for name in switches)
+        summary += f". That is every host in {racks}: check its switch and power"
     return summary

@@ -1,23 +1,24 @@
 """Proof by reach for a host that the coordinators do not hear, and that answers no probe.
 
 `_timed` turns each such silence into one fact, and the rules then only compare it with the limit.
-If the host's kernel still answers, it counts only for as long as the job has waited (`mute`).
+If the host's kernel still answers, it has frozen or only its agent has stalled. Nothing but the job
+can tell which, so that silence counts only for as long as the job has stood still for want of it.
 """
 
 from collections.abc import Sequence
-from functools import partial
 from math import inf
 from statistics import median
 from typing import NamedTuple
 
-from firstfault.attribution import mute
 from firstfault.attribution.bundle import Silence
-from firstfault.attribution.case import Case, name_hosts
+from firstfault.attribution.case import Case, name_hosts, outcome_for
+from firstfault.attribution.facts import TRAINING
+from firstfault.attribution.graph import Node
 from firstfault.attribution.results import Draft, Lead, Need, Results
 from firstfault.attribution.unreachable import absent, is_needed, probe_link
-from firstfault.attribution.verdict import Link, Shape
-from firstfault.evidence.positions import REFUSAL_GAP_S
-from firstfault.job.spec import OUTAGE_S
+from firstfault.attribution.unseen import other_suspects
+from firstfault.attribution.verdict import Link, Proof
+from firstfault.evidence.positions import REFUSAL_GAP_S, Position
 
 MAX_HOSTS_SHOWN = 2  # in a chain, which stays within ten lines. The bundle has them all
 APART_BEATS = 3  # hosts whose last heartbeats were this close fell silent together
@@ -44,24 +45,15 @@ def silent_hosts(case: Case) -> Results:
     due = [host for host, window_s in windows_s.items() if facts.past_limit(window_s)]
     # Those that wait on it may be out of sight, or still within their allowance for starting.
     all_need_it = not (facts.bundle.moving and facts.view.under_way)
-    gone_s = {host: case.reach.unreached_s(host) for host in absences if host not in facts.named}
-    # A host with no agent may have gone with them, and its last refusal stands for a while.
-    lag_s = REFUSAL_GAP_S + timing.unseen_s - OUTAGE_S
-    lag_s *= any(map(case.reach.is_unseen, facts.silences))
-    gone = [h for h in gone_s if min(gone_s[h], facts.silences[h].for_s - lag_s) >= OUTAGE_S]
-    is_missed = all_need_it or any(is_needed(case, host) for host in due or gone)
+    is_missed = all_need_it or any(is_needed(case, host) for host in due)
     if not is_missed or _company_is_near(case, windows_s, due):
         due = []
-    window_s = min(map(gone_s.__getitem__, gone), default=0.0)
-    early = partial(_went_silent, case, [facts.silences[h] for h in gone], window_s, "outage")
-    origins = dict.fromkeys(gone * is_missed, early)
-    yield Need(kernels=case.reach.doubted.intersection(absences).difference(due))
     for host in sorted(windows_s.keys() - due):
         silence = facts.silences[host]  # it may be older than it looks, or follow a stall there
         age_s = inf if silence.never_heard or silence.idle_ranks else silence.unheard_s or inf
-        lasted_s = min(mute.silent_s(case, host), absences[host].unheard_s + timing.unseen_s)
-        yield Lead((host,), "it has gone silent", (), lasted_s, age_s, origins.get(host))
-    doubts = {host: mute.one_of_several(case, host) for host in due}
+        lasted_s = min(silence.for_s, absences[host].unheard_s + timing.unseen_s)
+        yield Lead((host,), "it has gone silent", lasted_s=lasted_s, age_s=age_s)
+    doubts = {host: _one_of_several(case, host) for host in due}
     yield from filter(None, doubts.values())
     if due := [host for host in due if not doubts[host]]:
         yield _went_silent(case, [facts.silences[h] for h in due], min(windows_s[h] for h in due))
@@ -77,9 +69,7 @@ def silent_leavers(case: Case) -> Results:
             yield _went_silent(case, [silence], window_s)
 
 
-def _went_silent(
-    case: Case, silences: Sequence[Silence], window_s: float, shape: Shape = "unreachable"
-) -> Draft:
+def _went_silent(case: Case, silences: Sequence[Silence], window_s: float) -> Draft:
     hosts, against = [each.host for each in silences], case.reach.witnesses_against
     links = []
     for each in silences[:MAX_HOSTS_SHOWN]:
@@ -87,7 +77,33 @@ def _went_silent(
         links += [Link("absence", each.host, text), probe_link(case, each.host, against(each.host))]
     events = case.facts.cite(*sorted({prober for host in hosts for prober in against(host)}))
     summary = f"{name_hosts(hosts)} went silent on both networks"
-    return absent(case, "silent_host", summary, hosts, window_s, events, links, shape)
+    return absent(case, "silent_host", summary, hosts, window_s, events, links)
+
+
+def _one_of_several(case: Case, host: str) -> Draft | None:
+    """If only its agent is shown to be away, its ranks may be another host's victims."""
+    facts, nodes = case.facts, _owed(case, host)
+    nodes = [n for n in nodes if facts.silences.keys() >= {*facts.hosts(n.blockers)}]
+    if not (facts.silences[host].kernel_answers and nodes):
+        return None
+    others = sorted({*other_suspects(case, nodes, facts.ranks_on(host))} - {host})
+    waiter = max((each for node in nodes for each in node.waiters), key=lambda each: each.still_s)
+    if outcome_for((host, *others)) != "ambiguous":
+        return None
+    return Draft(
+        rule="unseen_root",
+        outcome="ambiguous",
+        summary=f"all waiting ends at {host}, where no agent answers, or at {name_hosts(others)}",
+        hosts=(host, *others),
+        proof=Proof("unseen_stall", waiter.still_s, waiter=facts.witness(waiter)),
+        links=[
+            Link("absence", host, f"the kernel of {host} answers, and its agent does not"),
+            case.entered(waiter, "waits in"),
+        ],
+        sinks=nodes,
+        may_resume=facts.may_resume([waiter]),
+        check="Restart the stalled agent, and read the hosts' logs.",
+    )
 
 
 def _company_is_near(case: Case, windows_s: dict[str, float], due: list[str]) -> bool:
@@ -128,12 +144,53 @@ def _timed(case: Case, host: str) -> _Absence:
     unheard_s = silence.for_s - facts.timing.unseen_s
     agreed_s = median([unheard_s, max(probe.for_s for probe in failed.values()), waited_s])
     missed_s = inf
-    if mute.kernel_answers(case, host):
-        missed_s, waiters = mute.missed_s(case, host)
-        timers += waiters
+    if silence.kernel_answers:
+        missed_s = _missed_s(case, host)
+        timers += [node.lowest for node in case.open_ended_by_host.get(host, ())][:1]
     # Its own word about its port needs no second clock.
     unheard_s, agreed_s = (
         max(min(each, missed_s), silence.unplugged_s)
         for each in (max(unheard_s, agreed_s), agreed_s)
     )
     return _Absence(silence, unheard_s, agreed_s, facts.hosts(timers))
+
+
+def _missed_s(case: Case, host: str) -> float:
+    """For how long the job has stood still for want of it, and of nobody else."""
+    facts, replicas = case.facts, case.facts.replicas_at(case.facts.places[host])
+    if not facts.circles([host]).isdisjoint(facts.circles(_in_trouble(case))):
+        return 0.0
+    idle = [each.rank for each in case.graph.idle if _pauses(case, each)]
+    if not (facts.bundle.moving or idle):
+        return inf
+    if facts.is_healing(host):  # the others go on, so only its own replica can show where it waits
+        is_whole = all(len({*facts.topology.places_of(each)}) == 1 for each in replicas)
+        return inf if is_whole or _owed(case, host) else 0.0
+    if not replicas.isdisjoint(map(facts.topology.replica, idle)):
+        return 0.0  # it may itself be waiting for that rank
+    waiters = [node.waiters[0] for node in case.open_ended_by_host.get(host, ())]
+    return max((max(w.still_s, w.apart_s) - w.allowed_s for w in waiters), default=0.0)
+
+
+def _owed(case: Case, host: str) -> list[Node]:
+    ranks = {*case.facts.ranks_on(host)}
+    return [n for n in case.open_ended_by_host.get(host, ()) if not ranks.isdisjoint(n.blockers)]
+
+
+def _pauses(case: Case, idle: Position) -> bool:
+    """A joiner is in no operation either, but it waits for those that train."""
+    joins = idle.joining or idle.state == "ready"
+    return not joins and case.facts.circle(idle.rank) == TRAINING
+
+
+def _in_trouble(case: Case) -> set[str]:
+    """Hosts with more against them than a stalled agent would explain."""
+    facts, reach = case.facts, case.reach
+    found = {host for hosts, _ in case.open_ends() for host in hosts}
+    found.update(facts.faulted, *(each.hosts for each in facts.ruled))
+    for host, results in reach.probes.items():
+        is_gone = host in facts.silences and not reach.is_up(host)
+        probers = () if host in facts.silences else results
+        if is_gone or not all(reach.is_open(prober, host) for prober in probers):
+            found.add(host)
+    return found - {host for host, silence in facts.silences.items() if silence.kernel_answers}

@@ -15,7 +15,6 @@ from firstfault.attribution.facts import TRAINING
 from firstfault.job.spec import Timing
 
 GAP_SETTLES = 3  # a new view hides a standing lead for less than this
-PROOF_S = 10.0  # a coordinator that has just started gets this long to find the origin
 
 # Early in a stall, a host that drops out or lags may be about to explain it. Later ones restart
 # nothing: in a large job some host is always doing so.
@@ -50,13 +49,8 @@ class StallClocks:
         left_s = (since_s + DEADLINE_S - self._looked_at_s for _, since_s in self._open())
         return min((each for each in left_s if each > 0), default=inf)
 
-    def look(
-        self, case: Case | None, moved_at_s: Callable[[str], float], began_s: float, now_s: float
-    ) -> None:
-        """`moved_at_s` says by when all of a host's ranks had moved: never, if it is unheard.
-
-        This coordinator `began_s` to listen. A stall from before that is dated by its waiters.
-        """
+    def look(self, case: Case | None, moved_at_s: Callable[[str], float], now_s: float) -> None:
+        """`moved_at_s` says by when all of a host's ranks had moved: never, if it is unheard."""
         self._looked_at_s = now_s
         if case is None or case.facts.bundle.moving:  # only a lead's own evidence dates it then
             self._stalls.pop(TRAINING, None)
@@ -69,24 +63,15 @@ class StallClocks:
             moves_s = [-inf if at_s == inf else at_s for at_s in map(moved_at_s, hosts)]
             moved_s = min(moves_s, default=-inf)
             dated_s = now_s - max((lead.lasted_s for lead in ours), default=0.0)
-            if now_s - began_s < PROOF_S:
-                waits = (x for x in case.graph.nodes if case.facts.circle(x.lowest) == circle)
-                waited_s = max((case.facts.lasted_s(x.unordered[0]) for x in waits), default=0.0)
-                dated_s = min(dated_s, max(now_s - waited_s, began_s + PROOF_S - DEADLINE_S))
             stall = self._stalls.setdefault(circle, _Stall(dated_s, now_s))
             stall.since_s, stall.seen_at_s = min(dated_s, max(stall.since_s, moved_s)), now_s
             stall.is_answered &= now_s - stall.since_s >= DEADLINE_S
-            answers = earlier.answers(case.facts, circle)  # an early origin may not be the only one
-            stall.is_answered |= any(not (each.early and each.hosts) for each in answers)
+            stall.is_answered |= earlier.answers(case.facts, circle)
 
     def _open(self) -> Iterator[tuple[int, float]]:
         for circle, stall in self._stalls.items():
             if stall.seen_at_s == self._looked_at_s and not stall.is_answered:
                 yield circle, stall.since_s
-
-    def excuse_start_up(self) -> None:
-        """The job waits for ranks that are not yet due to start, which is no stall."""
-        self._stalls.pop(TRAINING, None)
 
     def answer(self, replicas: Iterable[int]) -> None:
         """A plan has restarted these, which may be all that the others waited for."""

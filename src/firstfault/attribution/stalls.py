@@ -7,7 +7,6 @@ and nobody is named. Nor is anybody for a rank that waits for a file, a key or i
 
 from collections.abc import Sequence
 from dataclasses import replace
-from functools import partial
 from math import inf
 
 from firstfault.attribution.case import Case, count_hosts, name_hosts, name_op, name_ranks
@@ -16,7 +15,7 @@ from firstfault.attribution.facts import STOPPED, TRAINING, waits_beyond_its_hos
 from firstfault.attribution.ports import with_dead_port
 from firstfault.attribution.recurrence import unless_recurring
 from firstfault.attribution.results import NOBODY, Draft, Lead, Need, Results
-from firstfault.attribution.verdict import FIRST_CLAIMING_RULES, Link, Proof, Trouble
+from firstfault.attribution.verdict import Link, Proof, Trouble
 from firstfault.evidence.events import LINK_ERROR
 from firstfault.evidence.positions import Position
 from firstfault.job.spec import MAX_STALL_LIMIT_S
@@ -144,36 +143,25 @@ def _judge(case: Case, at: Position, idle: list[Position], control: Position) ->
             window_s = min(window_s, known_s)
         elif known_s >= timing.settle_s:
             limit_s = 0.0
-    if window_s >= limit_s and (waiter or facts.job.elastic):
-        draft = _explained(case, at, idle, control, Proof("stall", window_s, limit_s))
-        yield Need(ages=[host] * (draft.rule == "blocked"))  # that may end, and leave it hung
-        yield draft
+    if window_s < limit_s or not (waiter or facts.job.elastic):
+        yield Need(ages=[host])
+        because = f"rank {at.rank} holds still, and waits on nobody"
+        yield Lead((host,), because, lasted_s=facts.lasted_s(at, window_s))
         return
-    yield Need(ages=[host])
-    early = Proof("stop", window_s, facts.stop_limit_s(at))
-    origin = partial(_explained, case, at, idle, control, early) if early.is_complete else None
-    because = f"rank {at.rank} holds still, and waits on nobody"
-    yield Lead((host,), because, lasted_s=facts.lasted_s(at, window_s), origin=origin)
-
-
-def _explained(
-    case: Case, at: Position, idle: list[Position], control: Position, timed: Proof
-) -> Draft:
-    """A hang, unless its host's report or an earlier incident shows more."""
-    facts = case.facts
-    stopped = (
-        p for p in idle if facts.overdue(p) or p.still_s - p.allowed_s >= facts.stop_limit_s(p)
-    )
-    hung = [at, *(each for each in stopped if each is not at)]
-    draft = _hung(case, hung, control, timed)
-    if facts.snapshots[draft.hosts[0]].noted and not at.between_steps:
-        return with_noted_record(case, draft)
-    explained = with_dead_port(case, draft, at) or _blocked(case, draft, idle)
-    draft = explained or unless_recurring(facts, draft, at)
-    # A new process's first pass may compile, which its twins' passes no longer do.
-    is_first_pass = at.warming_up and not at.suspended and draft.may_resume
-    is_start_up = is_first_pass and draft.trouble == "stuck"
-    return replace(draft, trouble="starting") if is_start_up else draft
+    hung = [at, *(each for each in idle if each is not at and facts.overdue(each))]
+    draft = _hung(case, hung, control, window_s, limit_s)
+    if facts.snapshots[host].noted and not at.between_steps:
+        yield with_noted_record(case, draft)
+    else:
+        explained = with_dead_port(case, draft, at) or _blocked(case, draft, idle)
+        yield Need(
+            ages=[host] if explained and not explained.hosts else []
+        )  # a wait may end, and leave the rank hung
+        draft = explained or unless_recurring(facts, draft, at)
+        # A new process's first pass may compile, which its twins' passes no longer do.
+        is_first_pass = at.warming_up and not at.suspended and draft.may_resume
+        is_start_up = is_first_pass and draft.trouble == "stuck"
+        yield replace(draft, trouble="starting") if is_start_up else draft
 
 
 def _blocked(case: Case, hung: Draft, idle: Sequence[Position]) -> Draft | None:
@@ -218,7 +206,9 @@ def with_noted_record(case: Case, draft: Draft) -> Draft:
     )
 
 
-def _hung(case: Case, hung: Sequence[Position], control: Position, timed: Proof) -> Draft:
+def _hung(
+    case: Case, hung: Sequence[Position], control: Position, window_s: float, limit_s: float
+) -> Draft:
     facts, first = case.facts, hung[0]
     host, ranks = facts.host(first.rank), sorted(position.rank for position in hung)
     waiter = case.controls.waiter(first.rank)
@@ -246,7 +236,7 @@ def _hung(case: Case, hung: Sequence[Position], control: Position, timed: Proof)
         summary=f"{name_ranks(ranks)} on {host} {what}",
         hosts=(host,),
         ranks=tuple(ranks),
-        proof=Proof(timed.shape, timed.window_s, timed.limit_s, facts.cite(host), *witnesses),
+        proof=Proof("stall", window_s, limit_s, facts.cite(host), *witnesses),
         links=[
             Link("absence", host, text, facts.cite(host), first.rank, missed),
             case.got_past(control, first),
@@ -337,12 +327,10 @@ def slow_starts(case: Case) -> Results:
             timed = [(at, by) for at, by in waits if by and by.generation == at.generation]
             if timed or circle not in case.troubled:
                 yield Need(ages=(host, *facts.hosts(waiter.rank for _, waiter in timed[:1])))
-            limit_s = facts.timing.overdue_after_s(0.0, MAX_STALL_LIMIT_S)
-            late = [pair for pair in timed if _overrun_s(*pair) >= limit_s]
+            late = [pair for pair in timed if _overrun_s(*pair) >= MAX_STALL_LIMIT_S]
             if late and case.controls.loads_alone(late[0][0].rank):
                 hung, control = [at for at, _ in late], late[0][1]
-                proof = Proof("stall", hung[0].still_s, limit_s)
-                draft = _hung(case, hung, control, proof)
+                draft = _hung(case, hung, control, hung[0].still_s, MAX_STALL_LIMIT_S)
                 draft = replace(draft, trouble="starting", may_resume=True)
                 yield _blocked(case, draft, hung) or draft
 
@@ -357,14 +345,6 @@ def _overrun_s(loading: Position, waiter: Position) -> float:
     return min(loading.still_s, loading.loaded_s - excused_s)
 
 
-def _kernel_was_away(case: Case, host: str) -> bool:
-    """An agent cannot tell its host's pause from its own. Earlier probes could not either."""
-    probes = case.reach.probes.get(host, {}).values()
-    return case.facts.bundle.rules_version < FIRST_CLAIMING_RULES or any(
-        each.recovering or (each.result == "silent" and not each.kernel_answers) for each in probes
-    )
-
-
 def past_stalls(case: Case) -> Results:
     """A host that was out for longer than the time-out broke the job, even if it is back."""
     facts = case.facts
@@ -373,7 +353,6 @@ def past_stalls(case: Case) -> Results:
         host: snapshot.outage
         for host, snapshot in facts.snapshots.items()
         if snapshot.outage and snapshot.outage.lasted_s >= limit_s
-        if snapshot.outage.kind != "paused" or _kernel_was_away(case, host)
     }
     if sum(outage.kind == "hang" for outage in outages.values()) > 1:  # a shared stall, now over
         outages = {host: outage for host, outage in outages.items() if outage.kind != "hang"}

@@ -20,12 +20,10 @@ FIRST_CLAIMING_RULES = 7
 Shape = Literal[
     "record",  # the host's own record of a dead device or process
     "stall",  # a rank made no move while it waited on nobody
-    "stop",  # the same, for less than the stall limit, while its twins went on without it
     "unseen_stall",  # the same, on a host whose agent is down, going by those that wait on it
     "main_stall",  # the same, of a rank's main thread, while its others went on
     "past_stall",  # the host itself reports a stall or outage that the job did not survive
     "unreachable",  # a host is off the training network
-    "outage",  # the same, for less than the stall limit
     "island",  # hosts reach each other, and no other
     "path",  # the path between two hosts is dead
     "disagreement",  # ranks entered operations that can never all finish
@@ -52,19 +50,10 @@ Trouble = Literal[
     "recurring",  # an error that has followed the job from one host to another
     "healing",  # a replica does not get its state
     "slow",  # a host stays slower than its twins
-    "slow_port",  # a host's link stays slower than the others'
-    "slow_switch",  # so does the uplink of a rack or a pod, which says nothing of its hosts
     "flaky",  # a host keeps freezing, or its port keeps flapping
     "wrong",  # a replica computes wrong numbers, and trains on until it is swapped
     "passed",  # ranks gave up, and whatever delayed them is over
 ]
-TRAINS_ON: tuple[Trouble, ...] = (
-    "slow",
-    "slow_port",
-    "slow_switch",
-    "flaky",
-    "wrong",
-)  # until a swap
 
 
 class Failure(Struct, frozen=True):
@@ -124,11 +113,6 @@ class Proof(Struct, frozen=True, omit_defaults=True):
     events: tuple[str, ...] = ()  # ids of the records and reports that cover the window
     waiter: Witness | None = None  # is held up by it; None if the job as a whole is
     control: Witness | None = None  # ran the same code, and got past the same point
-    bytes_per_s: float = 0.0  # a link that it calls slow carried less
-
-    @property
-    def is_complete(self) -> bool:
-        return self.window_s >= self.limit_s
 
 
 class Finding(Struct, frozen=True):

@@ -46,10 +46,6 @@ class Console:
             self.say(words.closing_line(closing))
         if isinstance(record, records.Diagnosed):
             self.say(entries.conclusions(record))
-        if isinstance(
-            record, records.Prepare | records.Unprepare | records.Resize | records.Rollout
-        ):
-            self.say(entries.describe(entry, 0))
         if isinstance(record, records.SitOut):
             self._sitting.update(record.replicas)
             for replica in record.replicas:

@@ -10,9 +10,8 @@ import getpass
 import socket
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import TYPE_CHECKING, Any
 
 import click
 import msgspec
@@ -27,7 +26,7 @@ from firstfault.cli.connect import (
     some_hosts,
     with_client,
 )
-from firstfault.coordinator.api.errors import Rejected, Unreachable
+from firstfault.coordinator.api.errors import Rejected
 from firstfault.report import words
 from firstfault.report.models import Done, Status
 
@@ -36,12 +35,9 @@ if TYPE_CHECKING:
 
 POLL_S = 0.25
 REMIND_EVERY_S = 10.0
-RETURN_WAIT_S = 20.0
-
-_T = TypeVar("_T")
 
 _hosts_argument = click.argument("hostlists", nargs=-1, required=True)
-yes_option = click.option("--yes", "-y", is_flag=True, help="Do not ask first.")
+_yes_option = click.option("--yes", "-y", is_flag=True, help="Do not ask first.")
 _reason_option = click.option("--reason", default="", help="For the history.")
 wait_option = click.option(
     "--wait", "wait_s", type=click.FloatRange(min=0), default=900, show_default=True,
@@ -57,7 +53,7 @@ def actor() -> str:
     return f"{user}@{socket.gethostname()}"[:200]
 
 
-def confirm(harm: str, yes: bool) -> None:
+def _confirm(harm: str, yes: bool) -> None:
     if yes:
         return
     if not interactive():
@@ -65,7 +61,7 @@ def confirm(harm: str, yes: bool) -> None:
     click.confirm(f"{render.inert(harm)} Go ahead?", abort=True, err=True)
 
 
-def act(client: Client, as_json: bool, verb: str, **fields: Any) -> Done:
+def _act(client: Client, as_json: bool, verb: str, **fields: Any) -> Done:
     done = client.act(verb, actor=actor(), **fields)
     if as_json:
         print_json(done)
@@ -74,25 +70,13 @@ def act(client: Client, as_json: bool, verb: str, **fields: Any) -> Done:
     return done
 
 
-def _patiently(read: Callable[[], _T]) -> _T:
-    """What is recorded goes on while coordinators restart."""
-    give_up_s = time.monotonic() + RETURN_WAIT_S
-    while time.monotonic() < give_up_s:
-        with suppress(Unreachable):
-            return read()
-        time.sleep(POLL_S)
-    return read()
-
-
 def _follow(client: Client, done: Done, wait_s: float, finished: Callable[[Status], bool]) -> None:
     began, said, said_at = time.monotonic(), "", 0.0
     while wait_s:
-        found, elapsed_s = _patiently(client.status), time.monotonic() - began
+        found, elapsed_s = client.status(), time.monotonic() - began
         if found.slot > done.entry.slot:
-            own = (each.text for each in found.operations if each.slot == done.entry.slot)
-            news = " ".join([*(f"{text[0].upper()}{text[1:]}." for text in own), found.headline])
-            if news != said or elapsed_s - said_at >= REMIND_EVERY_S:
-                said, said_at = news, elapsed_s
+            if found.headline != said or elapsed_s - said_at >= REMIND_EVERY_S:
+                said, said_at = found.headline, elapsed_s
                 click.echo(f"[{elapsed_s:5.1f} s] {render.inert(said)}", err=True)
             if finished(found):
                 return
@@ -102,19 +86,6 @@ def _follow(client: Client, done: Done, wait_s: float, finished: Callable[[Statu
             causes = "\n  ".join(["", *found.attention, *found.notes])
             raise Failure(f"not done after {wait_s:g} s, but it goes on{causes}", EXIT_TIMED_OUT)
         time.sleep(POLL_S)
-
-
-def follow_operation(client: Client, done: Done, wait_s: float) -> None:
-    def has_ended(found: Status) -> bool:
-        if any(each.slot == done.entry.slot for each in found.operations):
-            return False
-        operation = _patiently(lambda: client.operation(done.entry.slot))
-        if operation.outcome not in (None, "done"):
-            advice = f". {words.AFTER_A_PAUSE}" if operation.outcome == "paused" else ""
-            raise Failure(operation.text + advice, EXIT_ATTENTION)
-        return operation.outcome == "done"
-
-    _follow(client, done, wait_s, has_ended)
 
 
 def _trains(found: Status) -> bool:
@@ -134,7 +105,7 @@ def _from_checkpoint(found: Status) -> str:
     "--fresh", is_flag=True, help="Begin at step 0, whatever the checkpoint folder holds."
 )
 @wait_option
-@yes_option
+@_yes_option
 @with_client
 def start(
     client: Client, job_file: Path | None, fresh: bool, wait_s: float, yes: bool, as_json: bool
@@ -155,16 +126,16 @@ def start(
     if job:
         del job["timing"]["slack"]  # no setting: it follows from the job's size
     if fresh and (step := client.status().checkpoint_step):
-        confirm(f"This leaves the checkpoint of step {step:,} unused.", yes)
+        _confirm(f"This leaves the checkpoint of step {step:,} unused.", yes)
     command = command_digest(load_command(job_file)) if job_file else ""
-    done = act(client, as_json, "start", job=job, fresh=fresh, command=command)
+    done = _act(client, as_json, "start", job=job, fresh=fresh, command=command)
     _follow(client, done, wait_s, _trains)
 
 
 @click.command()
 @click.option("--now", is_flag=True, help="End it with no new checkpoint, as a stuck job needs.")
 @wait_option
-@yes_option
+@_yes_option
 @with_client
 def stop(client: Client, now: bool, wait_s: float, yes: bool, as_json: bool) -> None:
     """End the job, with no blame. An elastic job first saves a checkpoint, at its next step."""
@@ -174,8 +145,8 @@ def stop(client: Client, now: bool, wait_s: float, yes: bool, as_json: bool) -> 
     loss = ""
     if now or found.observe_only or not found.elastic:
         loss = f" No checkpoint is saved first. A new job would start {_from_checkpoint(found)}."
-    confirm(f"This ends {found.job} on {words.count(found.hosts, 'host')}.{loss}", yes)
-    done = act(client, as_json, "stop", now=now)
+    _confirm(f"This ends {found.job} on {words.count(found.hosts, 'host')}.{loss}", yes)
+    done = _act(client, as_json, "stop", now=now)
     _follow(client, done, wait_s, lambda later: later.condition == "ended")
     if wait_s and (failure := client.status().failure):
         raise Failure(f"the job failed as it stopped: {failure}", EXIT_ATTENTION)
@@ -186,52 +157,46 @@ def stop(client: Client, now: bool, wait_s: float, yes: bool, as_json: bool) -> 
 @with_client
 def pause(client: Client, reason: str, as_json: bool) -> None:
     """Hold plans until `resume`. Verdicts go on, and so does a healthy job."""
-    act(client, as_json, "pause", reason=reason)
+    _act(client, as_json, "pause", reason=reason)
 
 
 @click.command()
 @with_client
 def resume(client: Client, as_json: bool) -> None:
     """Let plans go on, after `pause` or after too many full restarts."""
-    act(client, as_json, "resume")
+    _act(client, as_json, "resume")
 
 
 @click.command()
 @_hosts_argument
-@click.option("--now", is_flag=True, help="End their ranks at once, and prepare no successor.")
 @_reason_option
 @wait_option
-@yes_option
+@_yes_option
 @with_client
 def evict(
-    client: Client,
-    hostlists: tuple[str, ...],
-    now: bool,
-    reason: str,
-    wait_s: float,
-    yes: bool,
-    as_json: bool,
+    client: Client, hostlists: tuple[str, ...], reason: str, wait_s: float, yes: bool, as_json: bool
 ) -> None:
-    """Move the job off hosts, for maintenance. They stay out until `release`.
-
-    A replica trains on while its successor starts on spares, and is switched over as a step
-    begins. With too few spares for the whole replica, it is restarted as after a fault.
-    """
+    """Move the job off hosts, for maintenance. They stay out until `release`."""
     listed = some_hosts(hostlists)
     found = client.status()
     # Between jobs it may be a host that only the next one will have.
     rows = [] if found.condition in ("waiting", "ended") else client.hosts(listed)
     if replicas := sorted({replica for row in rows for replica in row.replicas}):
-        how = "restarts" if now or not found.elastic else "moves or restarts"
-        confirm(
-            f"Evicting {listed} {how} {words.replicas(replicas)} of {found.replicas} and any "
+        _confirm(
+            f"Evicting {listed} restarts {words.replicas(replicas)} of {found.replicas} and any "
             f"tied to them, with {words.count(len(found.ready_spares), 'spare')} ready. If too "
             f"few replicas remain, the whole job restarts {_from_checkpoint(found)}.",
             yes,
         )
-    done = act(client, as_json, "evict", hosts=(listed,), reason=reason, now=now)
-    if replicas or done.plan:
-        follow_operation(client, done, wait_s)
+    done = _act(client, as_json, "evict", hosts=(listed,), reason=reason)
+
+    def have_left(found: Status) -> bool:
+        """An eviction may get its plan only later, once other replicas hold the state."""
+        held = {replica for row in client.hosts(listed) for replica in row.replicas}
+        return held.issubset(found.parked) or found.condition == "ended"
+
+    if done.plan or (replicas and not have_left(client.status())):
+        _follow(client, done, wait_s, lambda found: _trains(found) and have_left(found))
 
 
 @click.command()
@@ -239,7 +204,7 @@ def evict(
 @with_client
 def release(client: Client, hostlists: tuple[str, ...], as_json: bool) -> None:
     """Return quarantined, suspect, held or evicted hosts to the pool, and clear their strikes."""
-    act(client, as_json, "release", hosts=(some_hosts(hostlists),))
+    _act(client, as_json, "release", hosts=(some_hosts(hostlists),))
 
 
 @click.group()
@@ -252,7 +217,7 @@ def spares() -> None:
 @with_client
 def add(client: Client, hostlists: tuple[str, ...], as_json: bool) -> None:
     """Add hosts to the pool. Each is used once its agent reports it healthy."""
-    act(client, as_json, "spares", hosts=(listed := some_hosts(hostlists),))
+    _act(client, as_json, "spares", hosts=(listed := some_hosts(hostlists),))
     if idle := [row.host for row in client.hosts(listed) if row.doing in ("unheard", "not ready")]:
         click.echo(f"Not ready yet: {render.hosts(idle)}. Each needs a healthy agent.", err=True)
 
@@ -266,14 +231,14 @@ def remove(client: Client, hostlists: tuple[str, ...], as_json: bool) -> None:
     An agent's --spare no longer adds them. What stands against a host is kept, so adding it
     again releases nothing.
     """
-    act(client, as_json, "remove-spares", hosts=(some_hosts(hostlists),))
+    _act(client, as_json, "remove-spares", hosts=(some_hosts(hostlists),))
 
 
 @click.command()
 @click.option("--full", is_flag=True, help="Required: it says that you mean every rank.")
 @click.option("--reason", required=True, help="For the history.")
 @wait_option
-@yes_option
+@_yes_option
 @with_client
 def restart(
     client: Client, full: bool, reason: str, wait_s: float, yes: bool, as_json: bool
@@ -283,8 +248,8 @@ def restart(
         raise click.UsageError("Pass --full. To restart only one host's replica, `evict` the host.")
     found = client.status()
     ranks = words.count(found.ranks, "rank")
-    confirm(f"This restarts {ranks}, now at step {found.step:,}, {_from_checkpoint(found)}.", yes)
-    follow_operation(client, act(client, as_json, "restart", reason=reason), wait_s)
+    _confirm(f"This restarts {ranks}, now at step {found.step:,}, {_from_checkpoint(found)}.", yes)
+    _follow(client, _act(client, as_json, "restart", reason=reason), wait_s, _trains)
 
 
 @click.command()
@@ -292,7 +257,7 @@ def restart(
     "--absent-lost", is_flag=True,
     help="Go on over a new or damaged disk, and give up what only the absent coordinators hold.",
 )  # fmt: skip
-@yes_option
+@_yes_option
 @with_client
 def recover(client: Client, absent_lost: bool, yes: bool, as_json: bool) -> None:
     """Resume deciding after a majority of coordinators was down together, or restored.
@@ -302,7 +267,7 @@ def recover(client: Client, absent_lost: bool, yes: bool, as_json: bool) -> None
     quorum = client.status_for_recover().quorum
     if quorum is None or (quorum.has_quorum and not quorum.needs_recover):
         raise Rejected("the coordinators have a quorum, so there is nothing to recover")
-    confirm(f"{quorum.waiting_for or quorum.warning} {quorum.risk}", yes)
+    _confirm(f"{quorum.waiting_for or quorum.warning} {quorum.risk}", yes)
     found = client.recover(actor(), absent_lost)
     if as_json:
         print_json(found)

@@ -76,9 +76,6 @@ def _trouble_facts(found: Status) -> Iterable[tuple[str, str]]:
         yield "Unheard", render.hosts(found.unheard)
     if found.diagnosing:
         yield "Testing", render.hosts(found.diagnosing)
-    yield from (("Doing", each.text) for each in found.operations)
-    yield from (("Code", each.text) for each in found.codes)
-    yield from (("Prepared", each.text) for each in found.successors[:MAX_SWAPS])
     if last := found.last_incident:
         yield "Incident", f"{last.number} at {stamp(last.wall_ns)}, {last.status}: {last.summary}"
         if last.shown:

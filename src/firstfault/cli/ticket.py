@@ -48,7 +48,7 @@ def _conclusion(row: IncidentRow) -> str:
         return f"The evidence shows a fault of {render.hosts(row.broken)}."
     if not row.hosts:
         return "The evidence points at no host, so this may be no matter for a vendor."
-    if row.switches and row.outcome == "attributed":
+    if row.switches:
         return f"The trouble began at the switch of {', '.join(row.switches)}, and on no host."
     return (
         f"The evidence points at {render.hosts(row.hosts)}, but shows no machine to be broken, "

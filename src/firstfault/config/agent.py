@@ -24,8 +24,6 @@ class AgentTable(Table):
         Path("data/agents"), validate_default=True
     )  # each host has a folder in it
     command: tuple[Argument, ...] = ()  # what a rank runs; no shell reads it
-    # Folders of the files that a rollout may name; by default the cluster file's and the script's.
-    rollouts: tuple[FilePath, ...] | None = None
     master_port: int = Field(29_500, ge=1, le=65_500)
     kernel_log: FilePath = Path("/dev/kmsg")
     logs: tuple[FilePath, ...] = ()  # further logs of the host's, such as DCGM's

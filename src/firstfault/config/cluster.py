@@ -1,7 +1,5 @@
 """A cluster's file. Every coordinator, agent and operator reads the same one."""
 
-import re
-import zlib
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated, Any
@@ -86,12 +84,6 @@ class RetentionTable(Table):
     bulk_gib: float = Field(default=100.0, gt=0, le=MAX_GIB)
 
 
-def dns_label(host: str) -> str:
-    """The name itself, if it is one label. Otherwise a digest keeps it apart from similar ones."""
-    label = re.sub("[^a-z0-9]", "-", host.lower())[:63].rstrip("-")
-    return host if label == host else f"{label[:54]}-{zlib.crc32(host.encode()):08x}"
-
-
 class NetworkTable(Table):
     """Where hosts reach each other on the training network."""
 
@@ -100,16 +92,12 @@ class NetworkTable(Table):
     addresses: dict[Name, Annotated[str, AfterValidator(_endpoint)]] = Field(default_factory=dict)
 
     def probe_address(self, host: str) -> Address:
-        text = self.addresses.get(host) or self._by_pattern(host)
+        text = self.addresses.get(host) or self.host_address.replace("{host}", host)
         return parse_address(text, self.probe_port)
-
-    def _by_pattern(self, host: str) -> str:
-        text = self.host_address.replace("{host}", host)
-        return text.replace("{label}", dns_label(host)) if "{label}" in text else text
 
     def problems(self) -> Iterator[tuple[str, str]]:
         try:
-            parse_address(self._by_pattern("h0"), self.probe_port)
+            parse_address(self.host_address.replace("{host}", "h0"), self.probe_port)
         except ValueError as error:
             yield "host_address", f"{error}; {{host}} stands for a host's name"
 
@@ -140,11 +128,10 @@ class Config(Table):
             raise ValueError(f"no coordinator is named {name!r}; there are {', '.join(self.names)}")
         return self.coordinators[self.names.index(name)]
 
-    def job_spec(self, *, switches: bool = True) -> Job | None:
+    def job_spec(self) -> Job | None:
         if self.job is None:
             return None
-        job = self.job.with_tables(self.timing, self.policy)
-        return self.job.with_switches(job) if switches else job
+        return self.job.with_tables(self.timing, self.policy)
 
     def problems(self) -> Iterator[tuple[str, str]]:
         remote = [table.host for table in self.coordinators if not is_loopback(table.host)]

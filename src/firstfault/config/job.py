@@ -13,16 +13,7 @@ from msgspec.structs import replace
 from pydantic import FailFast, Field
 
 from firstfault.config.agent import AgentTable
-from firstfault.config.loading import (
-    ConfigError,
-    FilePath,
-    Hostlist,
-    Table,
-    Title,
-    read_toml,
-    validate,
-)
-from firstfault.config.switches import SwitchTable, read_slurm
+from firstfault.config.loading import Hostlist, Table, Title, read_toml, validate
 from firstfault.job import hostlist
 from firstfault.job.spec import (
     CAUTIOUS_TIMING,
@@ -34,7 +25,6 @@ from firstfault.job.spec import (
     Timing,
     slack_for,
 )
-from firstfault.job.switches import Fabric, Switch, regular
 
 MAX_SECONDS = 7 * 86_400
 MAX_IN_A_ROW = 1000
@@ -90,7 +80,6 @@ class ShapeTable(Table):
     layout: Layout = _JOB.layout
     ranks_per_host: Count = _JOB.ranks_per_host
     hosts_per_rack: Count = _JOB.hosts_per_rack
-    racks_per_pod: Count | None = None
     min_replicas: Count = _JOB.min_replicas
 
     @property
@@ -131,8 +120,6 @@ class JobTable(ShapeTable):
     spares: Hostlist = ()
     elastic: bool = False  # an unchanged script that is taken for elastic would look hung
     code: str = _JOB.code
-    topology: FilePath | None = None
-    switches: tuple[SwitchTable, ...] = ()
 
     def with_tables(self, timing: TimingTable, policy: PolicyTable) -> Job:
         """As under torchrun, an unchanged script gets only the timer and restarts asked for."""
@@ -141,27 +128,7 @@ class JobTable(ShapeTable):
             times = replace(times, collective_timeout_s=NO_TIMER_S)
         if not self.elastic and "max_full_restarts" not in policy.model_fields_set:
             rules = replace(rules, max_full_restarts=min(policy.max_restarts or 0, MAX_IN_A_ROW))
-        return replace(self.spec(self.hosts, self.spares, times, rules), switches=())
-
-    def with_switches(self, job: Job) -> Job:
-        """Raises ConfigError. Slurm's file is read only here, so agents need not have it."""
-        switches, given = tuple(each.spec() for each in self.switches), self.model_fields_set
-        if self.topology:
-            if problem := self._why_no_fabric(switches := read_slurm(self.topology)):
-                raise ConfigError(str(self.topology), [f"it {problem}"])
-        elif "switches" not in given and given & {"hosts_per_rack", "racks_per_pod"}:
-            switches = regular([self.hosts], self.hosts_per_rack, self.racks_per_pod)
-        return replace(job, switches=switches)
-
-    def _why_no_fabric(self, switches: tuple[Switch, ...]) -> str:
-        try:
-            fabric = Fabric(switches)
-        except hostlist.HostlistError as error:
-            return f"has a bad list: {error}"
-        except ValueError as error:
-            return str(error)
-        unlisted = [host for host in self.hosts if host not in fabric]
-        return f"puts {hostlist.brief(unlisted)} under no switch" if unlisted else ""
+        return self.spec(self.hosts, self.spares, times, rules)
 
     def problems(self) -> Iterator[tuple[str, str]]:
         yield from super().problems()
@@ -173,11 +140,6 @@ class JobTable(ShapeTable):
                 yield key, f"lists {hostlist.brief(repeated)} more than once"
         if both := set(self.hosts).intersection(self.spares):
             yield "spares", f"{hostlist.brief(both)} cannot be both in the job and spare"
-        switches = tuple(each.spec() for each in self.switches)
-        if switches and self.topology:
-            yield "topology", "does not go with `switches`: give one of the two"
-        elif switches and (problem := self._why_no_fabric(switches)):
-            yield "switches", problem
 
 
 class JobFile(Table):
@@ -186,7 +148,7 @@ class JobFile(Table):
     policy: PolicyTable = Field(default_factory=PolicyTable)
 
     def spec(self) -> Job:
-        return self.job.with_switches(self.job.with_tables(self.timing, self.policy))
+        return self.job.with_tables(self.timing, self.policy)
 
 
 class _AgentFile(Table):
@@ -204,4 +166,4 @@ def load_job(path: Path) -> Job:
     data = read_toml(path)
     if "coordinator" in data:
         data = {key: table for key, table in data.items() if key in JobFile.model_fields}
-    return validate(data, JobFile, str(path), path.absolute().parent).spec()
+    return validate(data, JobFile, str(path)).spec()

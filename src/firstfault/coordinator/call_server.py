@@ -10,7 +10,6 @@ from firstfault.coordinator import calls
 from firstfault.coordinator.core import CoordinatorCore, Effect
 from firstfault.coordinator.decider.core import Refused
 from firstfault.coordinator.machine import Machine
-from firstfault.ledger.chosen import Item
 from firstfault.ledger.core import CannotRecover
 from firstfault.store.status import StoreStatus
 from firstfault.wire.frames import frame
@@ -88,7 +87,7 @@ class CallServer:
         timer = loop.call_later(question.wait_s + 0.001, self._give_up, question.number)
         self._waiting[question.number] = _Waiter(question, timer, ticket)
 
-    def _result(self, waiter: _Waiter) -> int | list[Item] | Refused | None:
+    def _result(self, waiter: _Waiter) -> int | list[bytes] | Refused | None:
         call, core = waiter.question.call, self._core
         if isinstance(call, calls.Entries):
             if call.since < core.entries.first:

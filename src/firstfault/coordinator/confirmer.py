@@ -7,7 +7,6 @@ from contextlib import suppress
 from functools import cached_property, partial
 
 from firstfault.evidence.events import Lane
-from firstfault.store.gaps import GRACE_S, RETRY_S
 from firstfault.store.messages import Confirm, Confirmation
 from firstfault.wire.frames import frame
 from firstfault.wire.members import Location
@@ -15,7 +14,6 @@ from firstfault.wire.network import Network, PeerLink
 from firstfault.wire.peers import Address
 
 PATIENCE_S = 0.6  # a busy gateway syncs a batch up to 0.3 s after its peers
-FETCHING_S = GRACE_S + RETRY_S + PATIENCE_S  # for batches that only peers were sent
 RESEND_S = 0.1
 
 
@@ -28,19 +26,19 @@ class Confirmer:
         self._answered = asyncio.Event()
         self._turn = asyncio.Lock()
 
-    async def confirm(self, patience_s: float) -> bool:
+    async def confirm(self) -> bool:
         """One round is under way at a time, and serves all who called before it began."""
         before = self._ticket
         async with self._turn:
             if self._ticket == before:
-                await self._ask(patience_s)
+                await self._ask()
         return self._confirmed > before
 
-    async def _ask(self, patience_s: float) -> None:
+    async def _ask(self) -> None:
         self._ticket += 1
         self._unanswered = set(self._links)
         self._answered.clear()
-        until_s = time.monotonic() + patience_s
+        until_s = time.monotonic() + PATIENCE_S
         while self._unanswered and time.monotonic() < until_s:
             for port in self._unanswered:
                 lane: Lane = "urgent" if port == self._me.port else "bulk"

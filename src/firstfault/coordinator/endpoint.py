@@ -45,7 +45,6 @@ class Endpoint:
         self.network = network
         self.hosts: dict[str, Connection] = {}  # each one's newest connection
         self._coordinators = set(coordinators)  # the file's, and any that were members since
-        self.body = b""  # of the latest message from a host
         self._greeting = b""
         self._accepts: dict[PeerRole, Allowed] = {}
         self._links: dict[str, PeerLink] = {}
@@ -124,7 +123,6 @@ class Endpoint:
     def _deliver(self, connection: Connection, message: Any) -> None:
         role, name = connection.peer
         if role == "host":
-            self.body = connection.body
             reason = refusal(self._on_host, name, message)
         elif isinstance(message, Batch | Enquiry | Confirm | WantCopies):
             caller = f"{name}/{'reads' if isinstance(message, Confirm) else 'api'}"

@@ -16,7 +16,6 @@ import socket
 import time
 from collections.abc import Callable
 from functools import partial
-from typing import Any, cast
 
 from firstfault.config.cluster import Config
 from firstfault.coordinator.agenda import Agenda, is_routine
@@ -25,6 +24,7 @@ from firstfault.coordinator.calls import Disconnect, FromHosts, FrontStatus, Tel
 from firstfault.coordinator.core import FromHost
 from firstfault.coordinator.endpoint import Endpoint
 from firstfault.coordinator.machine import Alarm, Machine
+from firstfault.evidence.batch import Batch
 from firstfault.wire.frames import frame
 from firstfault.wire.limits import MAX_COORDINATOR_FRAME_BYTES, MAX_HOST_FRAME_BYTES
 from firstfault.wire.members import Members
@@ -103,35 +103,28 @@ class Front:
             select.select([parent], [] if self._parent.writable else [parent], [], wait_s)
 
     def _on_host(self, host: str, message: FromHost | Trust) -> None:
-        if isinstance(message, Heartbeat):
-            if self._listed and message.listed:
-                self._tell_of_the_file(host, message.listed)
-            if self._backlog.add_heartbeat(host, message, self._endpoint.body):
-                self._owed += bool(self._owed)
-        elif isinstance(message, Trust):
+        if isinstance(message, Trust):
             self._trusts[host] = message
-        elif (
-            self._backlog.add(host, message, pressing=(pressing := not is_routine(message)))
-            and pressing
-        ):
+            return
+        listed = message.listed if isinstance(message, Heartbeat) else 0
+        if self._listed and listed:
+            # The file may have been edited. If only its addresses were, no digest shows that.
+            connection = self._endpoint.hosts.get(host)
+            if listed != self._listed or self._told.get(host) is not connection:
+                self._told[host] = connection
+                self._endpoint.send((host,), frame(self._in_file))
+        pressing = isinstance(message, Batch) and not is_routine(message)
+        is_kept = self._backlog.add(host, message, pressing=pressing)
+        if pressing and is_kept:
             self._owed += bool(self._owed)  # it has gone ahead of any that are owed
             self._pass_on()
         self._round_is_due.set()
 
-    def _tell_of_the_file(self, host: str, listed: int) -> None:
-        """It may have been edited. If only its addresses were, no digest shows that."""
-        connection = self._endpoint.hosts.get(host)
-        if listed != self._listed or self._told.get(host) is not connection:
-            self._told[host] = connection
-            self._endpoint.send((host,), frame(self._in_file))
-
     def _pass_on(self) -> None:
         while self._parent.writable:
             run = self._backlog.take(RUN_MESSAGES)
-            self._owed = min(max(0, self._owed - len(run)), len(self._backlog))
-            self._parent.send(
-                frame(FromHosts(cast(Any, run), 0.0 if self._owed else self._owed_to_s))
-            )
+            self._owed = max(0, self._owed - len(run))
+            self._parent.send(frame(FromHosts(run, 0.0 if self._owed else self._owed_to_s)))
             if not self._backlog:
                 return
 

@@ -1,4 +1,4 @@
-"""Carries out the ledger's disk effects, compacts it, and keeps the decider's snapshots."""
+"""Carries out the ledger's disk effects, and keeps the deciding process's snapshots."""
 
 import asyncio
 from collections.abc import Callable, Iterator, Sequence
@@ -8,16 +8,14 @@ from itertools import chain
 import structlog
 
 from firstfault.coordinator.core import CoordinatorCore, Effect
-from firstfault.coordinator.ledger_files import LedgerFiles
+from firstfault.coordinator.ledger_files import DECIDER, LedgerFiles, code_digest
 from firstfault.coordinator.machine import DiskThread, Machine
 from firstfault.coordinator.superseded import find_orphans
-from firstfault.coordinator.volumes import DECIDER
-from firstfault.ledger.chosen import Item, Volume
+from firstfault.ledger.chosen import Volume
 from firstfault.ledger.memory import Orphan
 from firstfault.ledger.messages import Recall, Write
 
 SAVE_GAP_S = 1.0  # so a snapshot is taken apart from the decision that filled a volume
-COMPACT_GAP_S = 0.05  # between two volumes, since that work shares the interpreter with decisions
 
 _log = structlog.get_logger()
 
@@ -35,7 +33,6 @@ class LedgerDisk:
         self._reading: set[str] = set()  # peers; each has at most one read of a volume queued
         self._saved_slot = core.replay.resumed_at
         self._has_sought_orphans = False
-        self._compact()
         asyncio.get_running_loop().call_later(SAVE_GAP_S, self._save)
 
     def write(self, write: Write) -> None:
@@ -71,7 +68,7 @@ class LedgerDisk:
             self._has_sought_orphans = True
             files, first, latest = self._files, self._core.entries.first, tuple(self._core.entries)
 
-            def present() -> Iterator[Item]:
+            def present() -> Iterator[bytes]:
                 return chain(files.volumes.values(0, first), latest)
 
             self._other.run(partial(find_orphans, files.data, present), self._found)
@@ -84,24 +81,11 @@ class LedgerDisk:
 
     def _save(self) -> None:
         core = self._core
-        if self._saved_slot < core.entries.first and (snapshot := core.replay.snapshot()):
+        if self._saved_slot < core.entries.first:
+            snapshot = core.replay.snapshot(code_digest())
             self._saved_slot = snapshot.slot
             self._other.run(partial(self._files.volumes.save, DECIDER, snapshot), _stored)
         asyncio.get_running_loop().call_later(SAVE_GAP_S, self._save)
-
-    def _compact(self, done_for: int = 0) -> None:
-        """`done_for` is where the volumes ended when there was last nothing to do."""
-        later, archived = asyncio.get_running_loop().call_later, self._core.entries.first
-
-        def go_on(did_some: bool | OSError) -> None:
-            if isinstance(did_some, OSError):
-                _log.warning("cannot compact or check the ledger", error=str(did_some))
-            later(COMPACT_GAP_S, self._compact, done_for if did_some is True else archived)
-
-        if archived == done_for:
-            later(SAVE_GAP_S, self._compact, done_for)
-        else:
-            self._other.run(partial(self._files.tidy, archived), go_on)
 
 
 def _stored(error: OSError | None) -> None:

@@ -3,19 +3,19 @@
 import asyncio
 import socket
 from collections.abc import Callable, Iterable
-from itertools import count, islice
+from itertools import count
 from typing import Any
 
 from firstfault.config.cluster import Config
-from firstfault.coordinator import calls, confirmer
+from firstfault.coordinator import calls
 from firstfault.coordinator.calls import CoordinatorStatus
+from firstfault.coordinator.confirmer import Confirmer
 from firstfault.coordinator.decider.core import Refused
+from firstfault.coordinator.ledger_files import Volumes
 from firstfault.coordinator.poster import Poster
-from firstfault.coordinator.volumes import Volumes
 from firstfault.evidence.batch import Batch
 from firstfault.evidence.events import Event
-from firstfault.ledger.chosen import Item, by_slot
-from firstfault.records import Entry, Note, Request, encode
+from firstfault.records import Request
 from firstfault.wire.frames import decoder, frame
 from firstfault.wire.network import Network
 from firstfault.wire.pipe import Pipe
@@ -23,14 +23,6 @@ from firstfault.wire.pipe import Pipe
 __all__ = ["CoordinatorStatus", "LocalClient", "NoQuorum", "Refused"]
 
 PATIENCE_S = 10.0  # beyond a call's own wait, for a deciding process that is busy or frozen
-MAX_PAGE_SLOTS = 1 << 14
-
-_COMPACTED = encode(Entry(record=Note("compacted", "a superseded checkpoint"), by="", wall_ns=0))
-
-
-def slots_of(since: int, items: list[Item]) -> list[bytes]:
-    """For clients: a note stands in each slot whose record has been compacted away."""
-    return [value or _COMPACTED for value in islice(by_slot(since, items), MAX_PAGE_SLOTS)]
 
 
 class NoQuorum(Exception):
@@ -42,7 +34,7 @@ class LocalClient:
         self._volumes = Volumes(config.coordinator(network.me.name).data)
         self._pipe = Pipe(calls.CallResult, self._on_answer, on_close)
         self._poster = Poster(config, network)
-        self._confirmer = confirmer.Confirmer(config.locations[network.me.name], network)
+        self._confirmer = Confirmer(config.locations[network.me.name], network)
         self.is_secure = config.credentials is not None
         self._numbers = count()
         self._asked: dict[int, asyncio.Future[calls.CallResult]] = {}
@@ -55,9 +47,9 @@ class LocalClient:
         self._poster.set_members(status.members)
         return status
 
-    async def entries(self, since: int, wait_s: float = 0.0) -> list[Item]:
+    async def entries(self, since: int, wait_s: float = 0.0) -> list[bytes]:
         """Some of the ledger's values from this index on; none if none comes within `wait_s`."""
-        values: list[Item] | int = await self._ask(calls.Entries(since), wait_s, list[Item] | int)
+        values: list[bytes] | int = await self._ask(calls.Entries(since), wait_s, list[bytes] | int)
         if isinstance(values, list):
             return values
         try:
@@ -69,9 +61,9 @@ class LocalClient:
         """A count of entries that covers all that any client had seen by the time of this call."""
         return int(await self._ask(calls.Barrier(), timeout_s, int))
 
-    async def holds_all_events(self, patience_s: float = confirmer.PATIENCE_S) -> bool:
+    async def holds_all_events(self) -> bool:
         """Whether this disk is seen, soon, to hold every event acknowledged before this call."""
-        return await self._confirmer.confirm(patience_s)
+        return await self._confirmer.confirm()
 
     async def request(self, request: Request, request_id: str, actor: str, timeout_s: float) -> int:
         """The index of the entry that records it. Raises Refused or NoQuorum."""

@@ -25,13 +25,13 @@ from firstfault.coordinator.endpoint import Endpoint
 from firstfault.coordinator.front_links import FrontLinks
 from firstfault.coordinator.gateway_reports import GatewayReports
 from firstfault.coordinator.ledger_disk import LedgerDisk
-from firstfault.coordinator.ledger_files import LedgerFiles
+from firstfault.coordinator.ledger_files import DECIDER, LedgerFiles
 from firstfault.coordinator.machine import Alarm, Machine
 from firstfault.coordinator.served_lives import ServedLives
 from firstfault.coordinator.store_disk import StoreDisk
-from firstfault.coordinator.volumes import DECIDER, trimming_from
 from firstfault.effects import Broadcast, Send
 from firstfault.evidence.batch import Batch
+from firstfault.ledger.chosen import Trimming
 from firstfault.ledger.core import HEARS_HOSTS_S
 from firstfault.ledger.messages import Recall, Write
 from firstfault.store import extent
@@ -81,7 +81,7 @@ class Server:
             urgent=segments.recover(),
             locations=config.locations,
             release=version("firstfault"),
-            trimming=trimming_from(archived),
+            trimming=Trimming(archived),
             archived=files.volumes.values,
             snapshot=files.volumes.snapshot(DECIDER),
         )
@@ -146,7 +146,7 @@ class Server:
     def _on_host(self, host: str, message: FromHost) -> None:
         # The hot path. A heartbeat answers no caller and changes no grant.
         if effects := self._core.on_host(host, message, self._machine.now()):
-            self._perform(effects, settles=False)  # `_on_taken` follows
+            self._perform(effects)
 
     def _on_taken(self) -> None:
         self._core.decider.has_read_to(self._fronts.read_to_s)
@@ -262,7 +262,7 @@ class Server:
         self._served.review()
         self._call_server.review()
 
-    def _perform(self, effects: Sequence[Effect], settles: bool = True) -> None:
+    def _perform(self, effects: Sequence[Effect]) -> None:
         for effect in effects:
             match effect:
                 case Send():
@@ -277,8 +277,7 @@ class Server:
                     self._store_disk.store(effect)
                 case LoadPage():
                     self._store_disk.load(effect)
-        if settles:
-            self._settle()
+        self._settle()
 
     def _settle(self) -> None:
         self._fronts.flush()

@@ -8,10 +8,9 @@ from collections.abc import Callable, Iterator
 from itertools import chain, count, repeat
 from pathlib import Path
 
-from firstfault.coordinator.ledger_files import LEDGER_FILE, LEDGER_KIND
-from firstfault.coordinator.volumes import VOLUMES_FOLDER, Volumes, is_transient, trimming_from
+from firstfault.coordinator.ledger_files import LEDGER_FILE, LEDGER_KIND, VOLUMES_FOLDER, Volumes
 from firstfault.files import sync_folder
-from firstfault.ledger.chosen import Item, by_slot
+from firstfault.ledger.chosen import Trimming
 from firstfault.ledger.memory import MemberMemory, Orphan
 from firstfault.store.disk import make_folder
 from firstfault.store.logfile import read_records
@@ -38,20 +37,16 @@ def finish_superseding(data: Path) -> None:
     sync_folder(data)
 
 
-def find_orphans(data: Path, present: Callable[[], Iterator[Item]]) -> list[Orphan]:
+def find_orphans(data: Path, present: Callable[[], Iterator[bytes]]) -> list[Orphan]:
     """`present` gives the values of a ledger that has caught up. Blocks, and raises OSError."""
     found: list[Orphan] = []
     for folder in sorted(data.glob(f"{_MOVED}*")):
         volumes = Volumes(folder)
         log = read_records(folder / LEDGER_FILE, LEDGER_KIND)
-        former = MemberMemory((), log, trimming=trimming_from(volumes.end()))
-        decided = by_slot(0, chain(volumes.values(0, former.chosen.first), former.chosen))
-        pairs = enumerate(zip(decided, chain(by_slot(0, present()), repeat(b"")), strict=False))
-        orphans = [
-            Orphan(slot, ours, True)
-            for slot, (ours, theirs) in pairs
-            if ours and ours != theirs and not (theirs is None and is_transient(ours))
-        ]
+        former = MemberMemory((), log, trimming=Trimming(volumes.end()))
+        decided = chain(volumes.values(0, former.chosen.first), former.chosen)
+        pairs = enumerate(zip(decided, chain(present(), repeat(None)), strict=False))
+        orphans = [Orphan(slot, ours, True) for slot, (ours, theirs) in pairs if ours != theirs]
         orphans += [Orphan(slot, v.value) for slot, v in sorted(former.votes.items()) if v.value]
         found += orphans[-MAX_COPIED:]
     return found

@@ -16,8 +16,6 @@ Role = Literal["hardware", "software", "link", "symptom", "benign", "report", "m
 SYMPTOM_ROLES: tuple[Role, ...] = ("link", "symptom")  # trouble that may have begun elsewhere
 ERROR_ROLES: tuple[Role, ...] = ("hardware", "software", *SYMPTOM_ROLES)
 LINK_ERROR = "nvlink_error"
-UNKNOWN_GPU_ERROR = "unproven_gpu_error"
-REPEATED = "repeated"  # the signature of a record that may be a copy of one from before a release
 LAST_POSITIONS = "last"  # the kind of the report that an agent makes as it stops ranks
 
 Cause = Literal[
@@ -63,20 +61,6 @@ class Event(Struct, frozen=True, array_like=True, gc=False):
     def is_link_record(self) -> bool:
         """Every GPU that is linked to a dead one logs these too, on whichever host."""
         return self.is_fatal_record and self.kind == LINK_ERROR
-
-    @property
-    def is_repeated_record(self) -> bool:
-        """It has no date, and the same line was posted before its host's release."""
-        return self.is_fatal_record and self.fault is not None and self.fault.signature == REPEATED
-
-    @property
-    def shows_a_fault(self) -> bool:
-        """Whether no sound host could have left it."""
-        return self.is_fatal_record and not (self.is_link_record or self.is_repeated_record)
-
-    @property
-    def is_unknown_gpu_error(self) -> bool:
-        return self.kind == UNKNOWN_GPU_ERROR and self.rank < 0
 
     @property
     def is_fatal_record(self) -> bool:

@@ -4,8 +4,6 @@ from math import exp
 
 from msgspec import Struct
 
-from firstfault.evidence.links import SlowLink
-
 LUCKY_SPREADS = 2.0
 
 
@@ -66,5 +64,4 @@ class Losses(Struct, frozen=True, tag="losses"):
     spells: tuple[Spell, ...]  # oldest first
 
 
-LaggingHost = Slowness | Upsets | Losses
-Laggard = LaggingHost | SlowLink
+Laggard = Slowness | Upsets | Losses

@@ -12,8 +12,6 @@ Members that are not in the view do not count, so a data-parallel group keeps it
 from collections.abc import Sequence
 from functools import lru_cache
 
-PEERS_OF = "peers-of-"  # begins the label of a batch's own channel, which ends with its rank
-
 
 def group_channel(label: str, ranks: Sequence[int]) -> str:
     """`ranks` must be in ascending order."""

@@ -1,19 +1,10 @@
 """All that the system is told about a job."""
 
-from collections.abc import Iterable
-from functools import cached_property
-from typing import Literal, get_args
+from typing import Literal
 
 from msgspec import Struct, field
-from msgspec.structs import replace
-
-from firstfault.job.switches import Switch
 
 Layout = Literal["replica_major", "stage_major"]
-# How a script finds its samples: by the batches that it is dealt, from a place that its replica
-# keeps, or in some other way. "capped" is dealt, but it forbids growth. Empty before any step.
-Data = Literal["", "unnumbered", "dealt", "capped", "own"]
-_DATA = get_args(Data)
 
 MAX_RANKS = 1 << 21
 FULL_RATE_HOSTS = 8192
@@ -22,9 +13,6 @@ QUICK_START_HOSTS = 1024
 # As `collective_timeout_s`: the user set none, so only the script's own time-outs end a wait.
 NO_TIMER_S = 7 * 86_400.0
 MAX_STALL_LIMIT_S = 50.0  # leaves room for a verdict within a minute
-OUTAGE_S = 3.0  # a host that is off the network for this long is named, though no plan follows yet
-MIN_STOP_S = 10.0  # likewise, a rank that has stopped while its twins went on
-MIN_START_UP_S = 300.0  # for building the model
 UNPROBED_BEATS = 3  # a host is probed once it has missed so many heartbeats
 
 # How far past its usual stillness a rank goes before anything is made of it. In published traces
@@ -35,33 +23,28 @@ STOPPED_FACTOR = 4.0
 OVERDUE_FACTOR = 1.25  # a script whose only move is a 45 s step gets its verdict after 56 s
 
 
-def joint_data(each: Iterable[Data]) -> Data:
-    """Of several ranks. A stage that reads no samples need not ask for its batch."""
-    return max(each, key=_DATA.index, default="")
-
-
 def slack_for(hosts: int) -> float:
     """Past this size, a coordinator gets no more heartbeats a second than it did, for a while."""
     return min(max(1.0, hosts / FULL_RATE_HOSTS), MAX_SLACK)
 
 
-class Timing(Struct, frozen=True, dict=True):
+class Timing(Struct, frozen=True):
     step_s: float = 0.5
     collective_timeout_s: float = 3.0  # the job rides out anything shorter
     resync_s: float = 1.0  # a replacement's time from start to ready
     slack: float = 1.0  # stretches the periods below; it follows from the job's size
 
-    @cached_property
+    @property
     def stall_limit_s(self) -> float:
         """How long a stall lasts before someone is blamed for it."""
         return min(self.collective_timeout_s, MAX_STALL_LIMIT_S)
 
-    @cached_property
+    @property
     def settle_s(self) -> float:
         """How long a rank holds still before it is reported, and its position trusted."""
         return min(self.stall_limit_s / 2, self.slack * max(1.0, min(1.25 * self.step_s, 2.0)))
 
-    @cached_property
+    @property
     def heartbeat_s(self) -> float:
         return min(self.slack * min(self.stall_limit_s / 12, 0.5), self.settle_s / 3)
 
@@ -75,20 +58,10 @@ class Timing(Struct, frozen=True, dict=True):
         return self.heartbeat_s + min(UNPROBED_BEATS * self.heartbeat_s, spare_s)
 
     @property
-    def outage_limits_s(self) -> list[float]:
-        """When a host that is off the network is named, may be replaced, and has timed out."""
-        return sorted((OUTAGE_S, self.stall_limit_s, self.collective_timeout_s))
-
-    @property
-    def start_up_s(self) -> float:
-        """How long a new process may hold still before it is replaced, unless it declares more."""
-        return max(MIN_START_UP_S, 2 * self.resync_s)
-
-    @cached_property
     def ping_s(self) -> float:
         return self.settle_s / 4
 
-    @cached_property
+    @property
     def probe_timeout_s(self) -> float:
         return self.settle_s / 2
 
@@ -140,7 +113,6 @@ class Job(Struct, frozen=True, kw_only=True):
     hosts: tuple[str, ...]  # hosts[p] starts in place p, which runs ranks p * ranks_per_host...
     spares: tuple[str, ...] = ()
     hosts_per_rack: int = 16
-    switches: tuple[Switch, ...] = ()  # of the training network, if the site has given them
     min_replicas: int = 1
     elastic: bool = True  # False for a script that cannot regroup: every plan is a full restart
     code: str = ""  # if set, only hosts whose agents report this digest may run ranks
@@ -150,13 +122,6 @@ class Job(Struct, frozen=True, kw_only=True):
     @property
     def ranks(self) -> int:
         return self.tp * self.cp * self.pp * self.dp
-
-    def with_replicas(self, dp: int) -> "Job":
-        """A place that this adds has no first holder."""
-        if dp == self.dp:
-            return self
-        places = -(-replace(self, dp=dp).ranks // self.ranks_per_host)
-        return replace(self, dp=dp, hosts=(self.hosts + ("",) * places)[:places])
 
 
 def timing_before(job: Job | None) -> Timing:

@@ -18,15 +18,7 @@ class Topology:
         self.job = job
         self.width = job.tp * job.cp
         self.shards = self.width * job.pp
-        # So many neighbours are one *world*, whose ranks wait on each other as a replica's do.
-        self.tied = lcm(job.ep, job.shard) if job.elastic else 1
-        self._replica_major = job.layout == "replica_major" or job.pp == 1
-
-    def set_replicas(self, dp: int) -> None:
-        """In place, for a rank that lives through a growth. No rank's number changes."""
-        if dp != self.job.dp:
-            self.job = self.job.with_replicas(dp)
-            vars(self).pop("_block_of", None)
+        self._replica_major = job.layout == "replica_major"
 
     def rank(self, replica: int, shard: int) -> int:
         if self._replica_major:
@@ -62,41 +54,18 @@ class Topology:
         return {self.replica(rank) for rank in self.ranks_at(place)}
 
     def places_of(self, replica: int) -> list[int]:
-        if replica not in (known := self._places_of):
-            known[replica] = self._find_places(replica)
-        return known[replica].copy()
-
-    @cached_property
-    def _places_of(self) -> dict[int, list[int]]:
-        return {}
-
-    def _find_places(self, replica: int) -> list[int]:
         per_host, places = self.job.ranks_per_host, set[int]()
         for stage in range(self.job.pp):  # a stage's ranks are consecutive in either layout
             first = self.rank(replica, stage * self.width)
             places.update(range(first // per_host, (first + self.width - 1) // per_host + 1))
         return sorted(places)
 
-    def world(self, replica: int) -> range:
-        """The replicas of its world."""
-        first = replica - replica % self.tied
-        return range(first, first + self.tied)
-
-    def ranks_of_world(self, replica: int) -> list[int]:
-        return sorted(rank for each in self.world(replica) for rank in self.ranks_of(each))
-
-    def places_of_world(self, replica: int) -> list[int]:
-        return sorted({place for each in self.world(replica) for place in self.places_of(each)})
-
-    def share_a_world(self, rank: int, other: int) -> bool:
-        return self.replica(rank) // self.tied == self.replica(other) // self.tied
-
     def spans_replicas(self, channel: str) -> bool:
-        """Whether it belongs to one view. A channel inside a world lives through them all."""
+        """Whether it belongs to one view. A channel inside a replica lives through them all."""
         if not (self.job.elastic and channels.is_within(channel, self.job.ranks)):
             return False
         members = channels.members(channel)
-        return not self.share_a_world(members[0], members[-1])
+        return self.replica(members[0]) != self.replica(members[-1])
 
     def tensor_group(self, rank: int) -> range:
         first = rank - rank % self.job.tp

@@ -34,6 +34,7 @@ from msgspec.structs import replace
 
 from firstfault.effects import Broadcast, Send
 from firstfault.ledger import messages as m
+from firstfault.ledger.chosen import SlotMark
 from firstfault.ledger.memory import (
     Confirmed,
     Fact,
@@ -45,7 +46,6 @@ from firstfault.ledger.memory import (
     Voted,
     Whole,
     encode,
-    facts_of,
 )
 from firstfault.ledger.messages import Ballot, Envelope, Vote
 from firstfault.ledger.write_ahead import Effect, WriteAhead
@@ -282,20 +282,17 @@ class Member:
         if memory.origin and envelope.origin not in (b"", memory.origin):
             return True
         # Its sender may have trimmed our end.
-        if isinstance(body, m.Values):
-            ours = memory.chosen.mark(body.start.slot)
-            if ours and ours.contradicts(body.start):
-                return True
+        if isinstance(body, m.Values) and memory.contradicts(body.start.slot, body.start.digest):
+            return True
         return memory.contradicts(envelope.count, envelope.digest)
 
     def _cannot_compare(self, envelope: Envelope) -> bool:
-        """Its sender's history ends in a volume or a gap. The next values show it any fork."""
-        chosen = self.memory.chosen
-        return 0 < envelope.count < len(chosen) and chosen.digest(envelope.count) is None
+        """Its sender's history ends among the volumes. The values that follow show it any fork."""
+        return 0 < envelope.count < self.memory.chosen.first
 
     def _learn(self, found: m.Values) -> None:
-        for fact in facts_of(found.start.slot, found.values):
-            self._note(fact)
+        for slot, value in enumerate(found.values, found.start.slot):
+            self._note(Learned(slot, value))
 
     def _works_with(self, sender: str, envelope: Envelope) -> bool:
         if envelope.members.number < self.members.number and self._cannot_compare(envelope):
@@ -379,8 +376,10 @@ class Member:
         chosen = self.memory.chosen
         if first < chosen.first:
             self.write_ahead.ready.append(m.Recall(peer, first))
-        elif mark := chosen.mark(first):
-            self.send((peer,), m.Values(mark, chosen.page(first, MAX_VALUES_BYTES)))
+        elif (digest := chosen.digest(first)) is not None:
+            self.send(
+                (peer,), m.Values(SlotMark(first, digest), chosen.page(first, MAX_VALUES_BYTES))
+            )
 
     # Trimming
 

@@ -7,14 +7,13 @@ The value that records an operator's `recover` opens an *incarnation*. Every bal
 is above that incarnation's floor, so a vote that an absent member had cast there is void.
 """
 
-import sys
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 
 import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from firstfault.ledger.chosen import ChosenValues, Item, SlotMark, Trimming, never
+from firstfault.ledger.chosen import ChosenValues, Trimming
 from firstfault.ledger.messages import NO_BALLOT, Ballot, Vote
 from firstfault.wire.lives import EXCUSAL, Lives
 from firstfault.wire.members import Members
@@ -69,12 +68,6 @@ class Learned(_Fact, frozen=True):
     value: bytes
 
 
-class Skipped(_Fact, frozen=True):
-    """A peer has compacted the values up to this mark, since the latest that is not transient."""
-
-    to: SlotMark
-
-
 class Opened(_Fact, frozen=True):
     incarnation: int  # how many values the ledger held once it had the one that opened it
 
@@ -87,17 +80,10 @@ class Orphan(_Fact, frozen=True):
     is_decided: bool = False  # otherwise it was only accepted here, and may have been decided
 
 
-Fact = Met | Listed | Served | Whole | Voted | Confirmed | Learned | Skipped | Opened | Orphan
+Fact = Met | Listed | Served | Whole | Voted | Confirmed | Learned | Opened | Orphan
 MembersIn = Callable[[bytes], Members | None]  # the new list that a value holds, if any
 
 _decoder: msgspec.msgpack.Decoder[Fact] = msgspec.msgpack.Decoder(Fact)
-
-
-def facts_of(first: int, items: Iterable[Item]) -> Iterator[Fact]:
-    """That these are chosen, from that slot on."""
-    for item in items:
-        yield Skipped(item) if isinstance(item, SlotMark) else Learned(first, item)
-        first = item.slot if isinstance(item, SlotMark) else first + 1
 
 
 def encode(fact: Fact) -> bytes:
@@ -128,7 +114,6 @@ class MemberMemory:
         self.served: Served | None = None  # the latest
         self.is_whole = False  # if so, the disk may still be old or damaged
         self.chosen = ChosenValues(trimming)
-        self._is_transient = trimming.is_transient if trimming else never
         self.votes: dict[int, Vote] = {}  # only for slots from len(chosen) on
         self._beyond_gap: dict[int, bytes] = {}
         self.incarnation, self._opens_incarnation = 0, opens_incarnation
@@ -168,6 +153,7 @@ class MemberMemory:
 
     def facts_since(self, first: int) -> list[Fact]:
         """All that it holds, but for the values before this slot."""
+        values = {slot: self.chosen[slot] for slot in range(first, len(self.chosen))}
         return [
             Met(self.lives),
             Listed(self.members, self.origin),
@@ -175,8 +161,7 @@ class MemberMemory:
             *self.orphans,
             *([Whole()] if self.is_whole else ()),
             *([self.served] if self.served else ()),
-            *facts_of(first, self.chosen.page(first, sys.maxsize)),
-            *(Learned(*each) for each in self._beyond_gap.items()),
+            *(Learned(*each) for each in (values | self._beyond_gap).items()),
             *(Voted(*each) for each in self.votes.items()),
         ]
 
@@ -203,8 +188,6 @@ class MemberMemory:
         if isinstance(fact, Orphan):
             self.orphans += [fact] if (is_news := fact not in self.orphans) else []
             return is_news
-        if isinstance(fact, Skipped):
-            return self._skip(fact.to)
         if fact.slot < len(self.chosen):
             return False
         old = self.vote(fact.slot)
@@ -227,26 +210,6 @@ class MemberMemory:
         if slot in self._beyond_gap:
             return False
         self._beyond_gap[slot] = value
-        self._go_on()
-        return True
-
-    def may_skip(self, to: SlotMark) -> bool:
-        """Only if it holds each value before that mark which is not transient."""
-        return to.run_from == self.chosen.end.lasting
-
-    def _skip(self, to: SlotMark) -> bool:
-        if to.slot <= len(self.chosen) or not self.may_skip(to):
-            return False
-        self.chosen.append(to)
-        for slot in [slot for slot in self.votes if slot < to.slot]:
-            if not self._is_transient(self.votes[slot].value or b""):
-                self._overrule(slot, None)
-            del self.votes[slot]
-        self._beyond_gap = {at: each for at, each in self._beyond_gap.items() if at >= to.slot}
-        self._go_on()
-        return True
-
-    def _go_on(self) -> None:
         while (count := len(self.chosen)) in self._beyond_gap:
             self.chosen.append(value := self._beyond_gap.pop(count))
             self._overrule(count, value)
@@ -256,6 +219,7 @@ class MemberMemory:
                 self.apply(Listed(replace(members, number=count + 1)))
             if self._opens_incarnation and self._opens_incarnation(value):
                 self._open(count + 1)
+        return True
 
     def _overrule(self, slot: int, value: bytes | None) -> None:
         """That is routine among rivals, and matters only if a `recover` follows."""

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from firstfault.ledger.chosen import Item, SlotMark, Volume
+from firstfault.ledger.chosen import SlotMark, Volume
 from firstfault.wire.lives import Lives
 from firstfault.wire.members import Members
 from firstfault.wire.trust import Trust
@@ -74,7 +74,7 @@ class WantValues(_Body, frozen=True, tag="Want"):
 
 class Values(_Body, frozen=True):
     start: SlotMark
-    values: tuple[Item, ...]
+    values: tuple[bytes, ...]
 
 
 class WantReport(_Body, frozen=True, tag="Hello"):

@@ -6,7 +6,6 @@ recorded             the little that it needs to know of the ledger
 roster, supply       who is heard, and what a plan is told of that
 reach, weak_links    who cannot be reached on the training network
 polls, late_agents   which side of a cut is lost; who only seems cut off, for want of CPU
-blackout             an outage of most of the job, whose hosts are still coming back
 motion, pace         whether the job moves, and when it applied its latest steps
 speeds, observed     each host's compute time beside its twins', and what operators are shown
 """

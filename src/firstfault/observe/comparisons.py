@@ -14,7 +14,7 @@ def lost_comparisons(state: Recorded, roster: Roster) -> tuple[Lost, ...]:
         for each in roster.beats[host].comparisons:
             is_own = each.rank in state.topology.ranks_at(state.places[host])
             if is_own and all(0 <= result.rank < state.job.ranks for result in each.results):
-                replica = state.topology.world(state.topology.replica(each.rank))[0]
+                replica = state.topology.replica(each.rank)
                 found[replica] += [each] * (each.generation == state.view.generation(replica))
     return tuple(Lost(replica, tuple(each)) for replica, each in sorted(found.items()) if each)
 
@@ -22,8 +22,3 @@ def lost_comparisons(state: Recorded, roster: Roster) -> tuple[Lost, ...]:
 def unverified(state: Recorded, roster: Roster) -> str:
     hosts = (host for host in roster.doubtful if host in state.places)
     return max((roster.beats[host].unverified for host in hosts), default="")
-
-
-def nccl_failure(state: Recorded, roster: Roster) -> str:
-    hosts = (host for host in roster.doubtful if host in state.places)
-    return max((roster.beats[host].nccl_failure for host in hosts), default="")

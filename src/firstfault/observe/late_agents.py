@@ -5,13 +5,12 @@ was awake for it, and a silence that the kernel does not share must outlast what
 slept for, as a rank's stillness must outlast what it needed.
 """
 
-from collections import deque
 from math import inf
 
 from firstfault.job.spec import STOPPED_FACTOR, Timing
 
 REMEMBERED_S = 120.0
-FALSE_ALARMS = 16  # within a half-life; so many show that heartbeats are being held up
+FALSE_ALARMS = 16  # in one heartbeat period; so many show that heartbeats are being held up
 MAX_SLACK_S = 8.0
 SLACK_HALF_LIFE_S = 5.0
 
@@ -19,49 +18,30 @@ SLACK_HALF_LIFE_S = 5.0
 class Slack:
     """How much longer to wait for a heartbeat, while overdue hosts keep turning out to be there.
 
-    Probing is work too. Without this, a coordinator that is behind would keep itself behind. So the
-    slack also stays for as long as heartbeats need most of it.
+    Probing is work too. Without this, a coordinator that is behind would keep itself behind.
     """
 
     def __init__(self) -> None:
         self.extra_s = 0.0
-        self._alarms_s = deque[float](maxlen=FALSE_ALARMS)
-        self._needed_s = deque[float](maxlen=FALSE_ALARMS)
-        self._changed_at_s = -inf
+        self._alarms = 0
+        self._counted_from_s = self._changed_at_s = -inf
 
     def on_false_alarm(self, period_s: float, now_s: float) -> None:
-        self._alarms_s.append(now_s)
-        if _are_frequent(self._alarms_s, now_s) and now_s - self._changed_at_s >= period_s:
+        if now_s - self._counted_from_s > period_s:
+            self._alarms, self._counted_from_s = 0, now_s
+        self._alarms += 1
+        if self._alarms == FALSE_ALARMS:
             self.extra_s, self._changed_at_s = min(2 * self.extra_s + period_s, MAX_SLACK_S), now_s
-            self._alarms_s.clear()
-
-    def on_late(self, by_s: float, period_s: float, now_s: float) -> None:
-        if by_s > self._less_s(period_s):
-            self._needed_s.append(now_s)
 
     def relax(self, period_s: float, now_s: float) -> None:
-        is_due = now_s - self._changed_at_s > SLACK_HALF_LIFE_S
-        if is_due and not _are_frequent(self._needed_s, now_s):
-            self.extra_s, self._changed_at_s = self._less_s(period_s), now_s
-
-    def _less_s(self, period_s: float) -> float:
-        return max(0.0, (self.extra_s - period_s) / 2)
-
-
-def _are_frequent(times_s: deque[float], now_s: float) -> bool:
-    return len(times_s) == FALSE_ALARMS and now_s - times_s[0] < SLACK_HALF_LIFE_S
+        if now_s - self._changed_at_s > SLACK_HALF_LIFE_S:
+            self.extra_s, self._changed_at_s = max(0.0, (self.extra_s - period_s) / 2), now_s
 
 
 class LateAgents:
     def __init__(self) -> None:
-        self.slack = Slack()
         self._woke_at_s: dict[str, float] = {}
         self._longest = (0.0, -inf)  # any agent's sleep of late, and when it ended
-
-    @property
-    def are_many(self) -> bool:
-        """Then hosts are asked for little, since each probe would make their agents later."""
-        return self.slack.extra_s > 0
 
     def on_gap(self, host: str, slept_s: float, now_s: float) -> None:
         """`slept_s` is 0 if something else is known to have kept its heartbeats away."""
@@ -79,10 +59,6 @@ class LateAgents:
 
     def may_sleep_s(self, timing: Timing, now_s: float) -> float:
         return min(STOPPED_FACTOR * self._longest_s(now_s), timing.stall_limit_s)
-
-    def explains(self, for_s: float, timing: Timing, now_s: float) -> bool:
-        """Whether so many agents are short of CPU that such a delay in one's word shows nothing."""
-        return self.are_many and for_s < max(self.may_sleep_s(timing, now_s), self.slack.extra_s)
 
     def _longest_s(self, now_s: float) -> float:
         slept_s, at_s = self._longest

@@ -74,11 +74,6 @@ class Motion:
         """How long a step has lately taken. The configured figure is only a guess."""
         return median_low(self._took_s) if self._took_s else timing.step_s
 
-    def has_slowed_to(self, step_s: float) -> bool:
-        """Whether each of the last three steps took at least that long."""
-        latest_s = list(self._took_s)[-3:]
-        return len(latest_s) == 3 and min(latest_s) >= step_s
-
     def has_just_stepped(self, now_s: float) -> bool:
         """A few quick steps between two pauses can be over before any heartbeat shows a move."""
         return now_s - self._stepped_at_s <= STEP_NEWS_S

@@ -19,7 +19,6 @@ host is no longer taken to be cut off once the job has taken steps that needed i
 Pings of an agent that is only late count for nothing (`late_agents`).
 
 A host is *gone*, with no such doubt, if its kernel answers the handshakes of neither of two others.
-One that is cut off is only *mute* if its kernel does answer. Then nothing is known of its ranks.
 
 A host that is out of the view is *apart* while a path that it would need is known to be dead. Its
 replica is not admitted, and that path is probed for as long.
@@ -27,13 +26,13 @@ replica is not admitted, and that path is probed for as long.
 
 from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Iterable, Iterator
-from functools import cache
 from itertools import filterfalse, islice
 from math import inf
 from zlib import crc32
 
 from firstfault.effects import Send
 from firstfault.evidence.positions import Probe
+from firstfault.observe.late_agents import LateAgents, Slack
 from firstfault.observe.polls import WITNESSES_NEEDED, Poll
 from firstfault.observe.recorded import Recorded
 from firstfault.observe.roster import Roster
@@ -55,8 +54,8 @@ class Reach:
         self._unheard: dict[str, int] = {}  # host -> the job's step when it last gave any sign
         # When each of those last gave any sign, unless its kernel has been seen to be away too.
         self._asleep_since_s: dict[str, float] = {}
-        self._late, self._now_s = roster.late_agents, 0.0
-        self._slack, self._period_s = self._late.slack, roster.timing.heartbeat_s
+        self._late, self._now_s = LateAgents(), 0.0
+        self._slack = Slack()
         self._unplugged: dict[str, bool] = {}  # whether it has been out of the view since
         self._probes: dict[str, tuple[Probe, ...]] = {}  # by prober
         self._unanswered: dict[str, tuple[str, ...]] = {}  # by the host that sends them
@@ -70,7 +69,6 @@ class Reach:
         self.reached: set[str] = set()  # hosts that respond to a probe
         self.in_doubt = False  # a host is being probed, and may turn out to be cut off
         self.gone: set[str] = set()  # among those that are away
-        self.mute: set[str] = set()  # likewise
 
     @property
     def wake_at(self) -> float:
@@ -115,11 +113,8 @@ class Reach:
         """For a heartbeat that is like the last. Returns False if the host had been missed."""
         if (last_s := self._heard_at_s.get(host)) is None:
             return False
-        if now_s - last_s > OVERDUE_BEATS * self._period_s:
-            gap_s = min(now_s, self._roster.read_to_s) - last_s  # less its wait in a queue here
-            self._slack.on_late(gap_s - OVERDUE_BEATS * self._period_s, self._period_s, now_s)
-            if gap_s > self._roster.timing.probe_timeout_s:
-                self._late.on_gap(host, 0.0, now_s)
+        if now_s - last_s > self._roster.timing.probe_timeout_s:
+            self._late.on_gap(host, 0.0, now_s)
         self._heard_at_s[host] = now_s
         self._heard_at_s.move_to_end(host)
         return True
@@ -131,15 +126,9 @@ class Reach:
     def is_heard(self, host: str) -> bool:
         return host in self._heard_at_s
 
-    def may_be_late(self, host: str, for_s: float) -> bool:
-        """Whether this delay in its reports shows nothing."""
-        is_up = self.is_heard(host) or host in self._asleep_since_s
-        return is_up and self._late.explains(for_s, self._roster.timing, self._now_s)
-
     def look(self, now_s: float) -> list[Send]:
         """Brings `cut_off` up to date, and returns the asks for the probes that it needs."""
-        self._period_s = self._roster.timing.heartbeat_s
-        self._slack.relax(self._period_s, now_s)
+        self._slack.relax(self._roster.timing.heartbeat_s, now_s)
         while self.wake_at <= now_s:
             host, heard_at_s = self._heard_at_s.popitem(last=False)
             if host in self._roster.beats:
@@ -171,13 +160,11 @@ class Reach:
         for host in sorted(self.gone):
             cut.setdefault(host, "it has gone silent on both networks")
             self._asleep_since_s.pop(host, None)
-        needed, shown = min(WITNESSES_NEEDED, len(self._heard_at_s)), set(cut)
+        needed = min(WITNESSES_NEEDED, len(self._heard_at_s))
         for host, probers in failed.items():
             is_silent = not (self.is_heard(host) or host in reached or host in served)
             if is_silent and trains(host) and len(probers) >= needed:
                 cut.setdefault(host, "it has gone silent on both networks")
-        self.mute = self._kernels_up(cut.keys() - shown)
-        cut |= dict.fromkeys(self.mute, "its kernel answers, and its agent and ranks are silent")
         doubted = [h for h in failed if h not in cut and trains(h) and self.is_heard(h)]
         polls = self._polls(doubted, failed, passed)
         for host in (host for host, poll in polls.items() if poll.is_lost):
@@ -191,7 +178,7 @@ class Reach:
         self.weak -= cut.keys() - self.away
         self.cut_off = cut | self._ends_of(paths, polls, passed)
         is_polling = not all(poll.is_over or poll.is_lost for poll in polls.values())
-        self.in_doubt = bool(paths or is_polling or set(unheard) - reached - served - self.mute)
+        self.in_doubt = bool(paths or is_polling or set(unheard) - reached - served)
         first = self._one_of_each_replica(unheard, reached)
         unplugged = filter(trains, self._unplugged)
         targets = list(dict.fromkeys([*first, *unplugged, *polls, *open_ends, *unheard]))
@@ -232,10 +219,7 @@ class Reach:
         self, hosts: list[str], failed: dict[str, dict[str, float]], passed: dict[str, set[str]]
     ) -> dict[str, Poll]:
         known, polls = list(self._state.known) if hosts else [], {}
-        most = MAX_TARGETS
-        if self._late.are_many and len(hosts) > (most := MAX_TARGETS * WITNESSES // PANEL):
-            hosts = sorted(hosts, key=lambda host: -len(failed.get(host, ())))
-        for host in islice(dict.fromkeys(hosts), most):
+        for host in islice(dict.fromkeys(hosts), MAX_TARGETS):
             panel = set(self._witnesses(host, known, PANEL))
             voters, side = {host, *panel}, {host, *panel.intersection(passed.get(host, ()))}
             placed = {each for each in voters if each in self._state.places}
@@ -247,11 +231,6 @@ class Reach:
         handshakes = Counter(host for hosts in awake for host in hosts)
         return {host for host in suspects if handshakes[host] >= WITNESSES_NEEDED}
 
-    def _kernels_up(self, hosts: set[str]) -> set[str]:
-        probes = (probe for each in self._probes.values() for probe in each) if hosts else ()
-        up = {probe.host for probe in probes if probe.kernel_answers}
-        return {h for h in hosts if h in up or self._roster.kernel_answers(h, self._now_s)}
-
     def _trains(self, host: str) -> bool:
         state = self._state
         is_in_the_view = any(map(state.view.trains, state.replicas_on([host])))
@@ -261,22 +240,21 @@ class Reach:
         """Each host's failed probes, by prober, with their ages; and who has reached it."""
         failed: dict[str, dict[str, float]] = {}
         passed: dict[str, set[str]] = {}
-        is_late = cache(self._is_late)
         for prober, probes in self._probes.items():
-            counts = prober not in self._unplugged and self._is_a_witness(prober)
             for probe in probes:
                 if probe.result != "silent":
                     passed.setdefault(probe.host, set()).add(prober)
-                elif counts and not is_late(probe.host, probe.kernel_answers):
+                elif prober not in self._unplugged and not self._may_be_late(prober, probe):
                     failed.setdefault(probe.host, {})[prober] = probe.for_s
         return failed, passed
 
-    def _is_late(self, target: str, kernel_answers: bool) -> bool:
-        """Whether its agent's lateness would explain a failed ping."""
-        if self.is_heard(target) and kernel_answers:
+    def _may_be_late(self, prober: str, probe: Probe) -> bool:
+        """Whether a late agent at either end would explain a failed ping."""
+        if self.is_heard(target := probe.host) and probe.kernel_answers:
             return True
         has_just_woken = self._late.has_just_woken(target, self._roster.timing, self._now_s)
-        return has_just_woken or self._is_overdue(target) or self._may_be_asleep(target)
+        is_late = has_just_woken or self._is_overdue(target) or self._may_be_asleep(target)
+        return is_late or not self._is_a_witness(prober)
 
     def _is_a_witness(self, host: str) -> bool:
         is_behind = self._late.may_be_behind(host, self._roster.timing, self._now_s)

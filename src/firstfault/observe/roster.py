@@ -5,15 +5,12 @@ far as it has read what hosts sent. It becomes evidence when a majority of coord
 """
 
 from collections.abc import Container, Iterable, Iterator
-from itertools import takewhile
 from math import inf
 
 from firstfault.attribution.bundle import Silence
 from firstfault.evidence.positions import Probe
-from firstfault.job.rollback import Kept, later
 from firstfault.job.spec import MAX_RANKS, Timing
-from firstfault.job.view import Checkpoint, View
-from firstfault.observe.late_agents import LateAgents
+from firstfault.job.view import Checkpoint
 from firstfault.observe.motion import Motion
 from firstfault.observe.recorded import Recorded
 from firstfault.wire.messages import Duty, Heartbeat, Unheard
@@ -38,20 +35,15 @@ class Roster:
         self.step = 0  # the highest reported in this lineage
         self.checkpoint: Checkpoint | None = None
         self.checkpoint_folder = 0
-        self.kept: Kept | None = None
         self.listening_since_s = now_s
         self.missed_to = -1  # the latest epoch that opened before this coordinator was listening
         self.read_to_s = inf  # heartbeats that arrived after this may still be in a queue
         self.motion = Motion()
-        self.late_agents = LateAgents()  # which `reach` keeps up to date
         self.checkpoint_troubles: dict[str, str] = {}  # by host
         self.doubtful: set[str] = set()  # their ranks have lost a comparison, or cannot make one
-        self.unplugged: set[str] = set()
-        self.handshaking: set[str] = set()  # their heartbeats have results of handshakes
         self._leaving: set[str] = set()
         self._stuck: set[str] = set()  # their connections to some host are
         self._kernel_answered_at_s: dict[str, float] = {}
-        self._unanswered: set[str] = set()  # their handshakes with some host are
         self._probed: dict[str, dict[str, tuple[Probe, float]]] = {}  # by target, then by prober
         self._overheard: dict[str, tuple[tuple[Duty, ...], float]] = {}  # by host, and as of when
         self._name = name
@@ -93,8 +85,7 @@ class Roster:
         last_s = heard_at_s.pop(host, now_s)
         if now_s - last_s > self.patience_s:
             self._back_at_s[host] = now_s
-            away_s = min(now_s, self.read_to_s) - last_s - self._reconnecting_s(last_s, now_s)
-            if away_s > self.patience_s and not self._was_only_late(host, last_s, now_s):
+            if now_s - last_s - self._reconnecting_s(last_s, now_s) > self.patience_s:
                 self._away_until_s[host] = now_s
         heard_at_s[host] = now_s
         self._alive_until_s.pop(host, None)
@@ -123,14 +114,9 @@ class Roster:
         self._kernel_answered_at_s.update(
             (each, now_s) for each in beat.kernels_up if each in self.beats
         )
-        (self._unanswered.add if beat.unanswered else self._unanswered.discard)(host)
-        (self.unplugged.add if beat.unplugged else self.unplugged.discard)(host)
-        has_results = beat.unanswered or beat.kernels_up
-        (self.handshaking.add if has_results else self.handshaking.discard)(host)
         (self._stuck.add if beat.stuck else self._stuck.discard)(host)
         (self._leaving.add if beat.leaving else self._leaving.discard)(host)
-        has_doubts = beat.comparisons or beat.unverified or beat.nccl_failure
-        (self.doubtful.add if has_doubts else self.doubtful.discard)(host)
+        (self.doubtful.add if beat.comparisons or beat.unverified else self.doubtful.discard)(host)
         if beat.checkpoint_trouble:
             self.checkpoint_troubles[host] = beat.checkpoint_trouble
         elif self.checkpoint_troubles:
@@ -138,17 +124,7 @@ class Roster:
         found = beat.checkpoint
         if found and found.lineage == lineage and (not self.checkpoint or found > self.checkpoint):
             self.checkpoint, self.checkpoint_folder = found, beat.checkpoint_folder
-        if beat.kept and beat.kept.lineage == lineage:
-            self.kept = later(beat.kept, self.kept)
         return previous
-
-    def kept_steps(self, view: View) -> tuple[int, ...]:
-        """That a rollback may name, the latest first."""
-        since = view.rollback.epoch if view.rollback else view.first_epoch
-        steps = set(self.kept.steps if self.kept and self.kept.lineage >= since else ())
-        if latest := self.checkpoint and self.checkpoint.for_a_restart():
-            steps.add(latest.step)  # its last shard may have come after that rank looked
-        return tuple(sorted(steps - {0}, reverse=True))
 
     def _reconnecting_s(self, from_s: float, to_s: float) -> float:
         """How much of that time agents may have needed to find this coordinator again."""
@@ -221,15 +197,6 @@ class Roster:
     def kernel_answers(self, host: str, now_s: float) -> bool:
         return now_s - self._kernel_answered_at_s.get(host, -inf) <= 2 * self.timing.settle_s
 
-    def unanswered_by(self, now_s: float) -> dict[str, tuple[str, ...]]:
-        """For each host, those that now say that its kernel answers none of their handshakes."""
-        found: dict[str, tuple[str, ...]] = {}
-        for witness in sorted(self._unanswered):
-            if self.is_heard(witness, now_s) and not self.may_be_backlog(witness, now_s):
-                for host in self.beats[witness].unanswered:
-                    found[host] = (*found.get(host, ()), witness)
-        return found
-
     def is_shutting_down(self, state: Recorded) -> bool:
         """Whether most of the job's hosts were told to end. Then no exit or stall is a fault."""
         return 2 * sum(host in state.places for host in self._leaving) > len(state.places)
@@ -252,11 +219,6 @@ class Roster:
 
     def silent_s(self, host: str, now_s: float) -> float:
         return now_s - self._heard_at_s[host] if host in self.beats else inf
-
-    def not_heard(self, now_s: float) -> Iterator[str]:
-        """Of those that ever were, or are expected."""
-        at_s, patience_s = self._heard_at_s, self.patience_s
-        return takewhile(lambda host: now_s - at_s[host] > patience_s, at_s)
 
     def unheard_s(self, now_s: float) -> dict[str, float]:
         """As evidence. A coordinator that hears nobody may itself be the one that is cut off."""
@@ -319,38 +281,21 @@ class Roster:
         is_best = now_s - at_s <= self.patience_s < self.silent_s(host, now_s)
         return _part_in(replica, duties, state) if is_best else None
 
-    def is_only_late(self, host: str, now_s: float) -> bool:
-        """Whether its kernel answers, and its agent is no later than many others have been."""
-        return host in self.beats and self._was_only_late(host, self._heard_at_s[host], now_s)
-
-    def _was_only_late(self, host: str, from_s: float, now_s: float) -> bool:
-        """Those who try its kernel may be as late, so any answer since `from_s` will do."""
-        is_up = self.kernel_answers(host, min(now_s, from_s + 2 * self.timing.settle_s))
-        return is_up and self.late_agents.explains(
-            now_s - from_s - self.patience_s, self.timing, now_s
-        )
-
-    def _word_holds(self, host: str, now_s: float) -> bool:
-        is_fresh = self.silent_s(host, min(now_s, self.read_to_s)) <= self.timing.settle_s
-        return is_fresh or self.is_only_late(host, now_s)
-
     def is_ready_spare(self, host: str, code: str, now_s: float) -> bool:
-        if self._word_holds(host, now_s):
-            return self._is_ready(host, now_s, code)
+        if self.silent_s(host, now_s) <= self.timing.settle_s:
+            return self._is_ready(host, now_s) and code in ("", self.beats[host].code)
         vouched = (word.ready for _, _, word in self._lately_said(now_s) if host in word.ready)
         return any(code in ("", ready[host]) for ready in vouched)
 
-    def says_it_is_unready(self, host: str, code: str = "") -> bool:
-        """As a spare, in its latest heartbeat, however old that is."""
+    def _is_ready(self, host: str, now_s: float) -> bool:
         beat = self.beats.get(host)
-        return bool(beat and (beat.duties or not beat.healthy or code not in ("", beat.code)))
-
-    def _is_ready(self, host: str, now_s: float, code: str = "") -> bool:
         return (
-            not self.says_it_is_unready(host, code)
+            beat is not None
+            and beat.healthy
+            and not beat.duties
             # Reports that say that it cannot be reached outlast its absence by a moment.
             and now_s - self._away_until_s.get(host, -inf) >= self.timing.settle_s
-            and self._word_holds(host, now_s)
+            and self.silent_s(host, now_s) <= self.timing.settle_s
         )
 
 

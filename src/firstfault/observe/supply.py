@@ -3,7 +3,7 @@
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 
-from firstfault.job.view import Checkpoint, Readiness
+from firstfault.job.view import Checkpoint
 
 
 @dataclass(frozen=True)
@@ -21,6 +21,3 @@ class Supply:
     dead: Collection[int] = ()  # replicas of which a process has ended
     finished: Collection[int] = ()  # replicas of which every script has run to its end
     ended: Mapping[str, int] = field(default_factory=dict)  # writers that can tell `ended_below`
-    # By ticket, the successors that a plan could adopt. Their spares are the last of `spares`.
-    prepared: Mapping[int, Readiness] = field(default_factory=dict)
-    tiers: Mapping[str, int] = field(default_factory=dict)  # of spares; those of one are as good

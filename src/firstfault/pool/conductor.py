@@ -7,14 +7,12 @@ cannot rule out a cut, so its predecessor's death can only delay a conviction.
 """
 
 from collections.abc import Callable, Sequence
-from functools import partial
 from math import inf
 from typing import Protocol
 
 from firstfault import records
 from firstfault.effects import Now, Send
 from firstfault.job.diagnosis import LAPSE_S, Conclusion, Test
-from firstfault.job.switches import fabric_of
 from firstfault.observe.recorded import Recorded
 from firstfault.observe.roster import Roster
 from firstfault.pool.diagnoses import Diagnosis, Wanted
@@ -42,14 +40,11 @@ class Conductor:
         roster: Roster,
         spares: Callable[[Now], Sequence[str]],
         reached: Callable[[Sequence[str], float], set[str]],
-        carrying: Callable[[float], set[str]],
     ) -> None:
         """`spares` gives those that a plan could use, best first.
 
-        `reached` picks the hosts that answer the probes of those that train, and `carrying` gives
-        the switches whose uplinks the job is training over.
+        `reached` picks the hosts that answer the probes of those that train.
         """
-        self._carrying = carrying
         self._state, self._roster, self._spares, self._reached = state, roster, spares, reached
         self._asked: dict[str, tuple[Test, float]] = {}
         self._waits_since_s: dict[tuple[str, int], float] = {}  # by host, and its tries
@@ -132,7 +127,7 @@ class Conductor:
             pair = queue[host].pair
             hosts = [host, pair] if pair in due else [host]
             partners = [pair] if pair in spares and pair not in due else []
-            partners += self._partners(host, [h for h in spares if h != pair and h not in queue])
+            partners += [h for h in reversed(spares) if h != pair and h not in queue][:PARTNERS]
             others = (other for other in due if other not in hosts and not queue[other].pair)
             hosts += list(others)[: max(0, PARTNERS + 1 - len(hosts) - len(partners))]
             is_short = len(hosts) + len(partners) <= PARTNERS
@@ -141,30 +136,13 @@ class Conductor:
                 return self._diagnose(hosts, partners)
         return None
 
-    def _partners(self, host: str, spares: list[str]) -> list[str]:
-        """The nearest, which no switch may part from it, and then the furthest from that one.
-
-        Of equals, those go first that a plan would use last. Each further try takes others.
-        """
-        fabric, tries = (
-            fabric_of(self._state.job.switches),
-            self._state.hosts.diagnoses.queue[host].tries,
-        )
-        first = tries * PARTNERS % max(1, len(spares))
-        turn = spares[::-1][first:] + spares[::-1][:first]
-        if len(turn) < PARTNERS:
-            return turn
-        near = min(turn, key=partial(fabric.distance, host))
-        return [near, max((h for h in turn if h != near), key=partial(fabric.distance, near))]
-
     def _due(self, idle: list[str], spares: set[str], now_s: float) -> list[str]:
         """Suspects come first. An absent host returns to the pool before it is tested."""
         hosts, roster = self._state.hosts, self._roster
         queue, aside = hosts.diagnoses.queue, hosts.standings.aside
         suspects = [h for h in idle if h in aside and aside[h].standing == "suspect"]
         reached = self._reached([h for h in suspects if not roster.beats[h].unplugged], now_s)
-        rested = spares | {h for h in idle if h in self._state.places and h not in aside}
-        others = (h for h in idle if h not in reached and (queue[h].requested or h in rested))
+        others = (h for h in idle if h not in reached and (queue[h].requested or h in spares))
         return [*(host for host in suspects if host in reached), *others]
 
     def _partners_that_are_done(self, now_s: float) -> set[str]:
@@ -183,11 +161,7 @@ class Conductor:
         beats, members = self._roster.beats, diagnosis.members
         unheard_s = self._roster.agreed_unheard_s(members, now_s)
         whys = ((h, self._why_gone(h, diagnosis, unheard_s.get(h, 0.0), now_s)) for h in members)
-        # A restarted agent may have been sent the last test again, and run it beside the old one.
-        asked = diagnosis.order.incarnations
-        told = {
-            h: beats[h].tested for h in asked if h in beats and beats[h].incarnation == asked[h]
-        }
+        told = {host: beats[host].tested for host in members if host in beats}
         return Trial(diagnosis, self._state.ledger, told, {h: why for h, why in whys if why})
 
     def _why_gone(self, host: str, diagnosis: Diagnosis, unheard_s: float, now_s: float) -> str:
@@ -213,8 +187,6 @@ class Conductor:
         for host, wanted in diagnosis.wanted.items():
             conclusions[host] = trial.conclusion(
                 host,
-                fabric_of(self._state.job.switches),
-                self._carrying(now_s),
                 is_reached=host in reached,
                 was_cut=not is_uncut,
                 may_retry=is_fenced(aside.get(host)) and not wanted.tries,

@@ -19,13 +19,8 @@ class Wanted(Struct, frozen=True):
     pair: str = ""  # the other host, if a verdict named just two
     of_a_path: bool = False  # that verdict found the path between them dead
     of_a_link: bool = False  # it logged an error of a link, which the other end may have caused
-    least_bytes_per_s: float = 0.0  # its port was slow, and must now carry more
     requested: bool = False  # by an operator, so it is tested even if it is quarantined
     tries: int = 0  # diagnoses of it that have shown nothing
-
-    @property
-    def is_a_doubt(self) -> bool:
-        return not (self.incident or self.requested)
 
 
 class Diagnosis(Struct, frozen=True):
@@ -41,21 +36,13 @@ class Diagnosis(Struct, frozen=True):
         return self.order.hosts + self.order.partners
 
 
-class Diagnoses(Struct, eq=False):
-    count: int = 0
-    queue: dict[str, Wanted] = {}  # oldest first
-    open: dict[int, Diagnosis] = {}
-    taking_part: dict[str, Diagnosis] = {}  # by member, its latest that is open
-    latest: dict[str, Diagnosis] = {}  # by host: the last to have judged it
-
-    def __post_init__(self) -> None:
-        """A snapshot gives copies of those that are held twice."""
-        self.taking_part = {host: self.open[each.number] for host, each in self.taking_part.items()}
-
-    @property
-    def in_doubt(self) -> set[str]:
-        """Those that wait for a diagnosis that no verdict or operator asked for."""
-        return {host for host, why in self.queue.items() if why.is_a_doubt}
+class Diagnoses:
+    def __init__(self) -> None:
+        self.count = 0
+        self.queue: dict[str, Wanted] = {}  # oldest first
+        self.open: dict[int, Diagnosis] = {}
+        self.taking_part: dict[str, Diagnosis] = {}  # by member, its latest that is open
+        self.latest: dict[str, Diagnosis] = {}  # by host: the last to have judged it
 
     def is_testing(self, host: str) -> bool:
         return host in self.taking_part and host in self.taking_part[host].order.hosts

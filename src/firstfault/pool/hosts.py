@@ -5,7 +5,6 @@ It knows nothing of replicas or plans. Whoever folds the job tells it which host
 
 from collections.abc import Collection, Container, Iterable
 
-from msgspec import Struct, field
 from msgspec.structs import replace
 
 from firstfault import records
@@ -20,19 +19,19 @@ from firstfault.records import Aside, Closing, Entry, Record
 _UNTIL_A_RELEASE: tuple[Kind, ...] = ("record", "diagnosis", "eviction")
 
 
-class Hosts(Struct, eq=False):
-    known: dict[str, None] = {}  # the job's hosts and spares, in order of arrival
-    added: dict[str, None] = {}  # by an operator, so that they outlast a job's file
-    removed: frozenset[str] = frozenset()  # from the pool, so they cannot offer themselves
-    standings: Standings = field(default_factory=Standings)
-    released: dict[str, int] = {}  # host -> the slot of an operator's latest release
-    lately_released: dict[str, int] = {}  # and its stamp, unless it was missed
-    unrecorded: set[str] = set()  # of which it knew no fatal record
-    echoed: dict[str, int] = {}  # host -> the stamp up to which link errors are explained
-    diagnoses: Diagnoses = field(default_factory=Diagnoses)
-    passed: dict[str, int] = {}  # host -> `slot` when it last passed a diagnosis
-    paths: dict[tuple[str, str], int] = {}  # that are dead, and when that was found
-    explained: set[int] = set()  # incidents that a diagnosis put down to a host or a path
+class Hosts:
+    def __init__(self) -> None:
+        self.known: dict[str, None] = {}  # the job's hosts and spares, in order of arrival
+        self.added: dict[str, None] = {}  # by an operator, so that they outlast a job's file
+        self.removed: frozenset[str] = frozenset()  # from the pool, so they cannot offer themselves
+        self.standings = Standings()
+        self.released: dict[str, int] = {}  # host -> the slot of an operator's latest release
+        self.lately_released: dict[str, int] = {}  # and its stamp, unless it was missed
+        self.unrecorded: set[str] = set()  # of which it knew no fatal record
+        self.echoed: dict[str, int] = {}  # host -> the stamp up to which link errors are explained
+        self.diagnoses = Diagnoses()
+        self.paths: dict[tuple[str, str], int] = {}  # that are dead, and when that was found
+        self.explained: set[int] = set()  # incidents that a diagnosis put down to a host or a path
 
     def state_of(self, host: str, *, has_place: bool, has_trained: bool) -> HostState:
         standings = self.standings
@@ -55,13 +54,11 @@ class Hosts(Struct, eq=False):
         return [host for host in self.known if host not in holders and host not in out]
 
     def is_void(self, record: Event) -> bool:
-        """Whether a fatal record is from before a release, or only calls for a test that it got."""
+        """Whether a fatal record is from before a release, or is a link's and is dealt with."""
         host = record.host
         is_dealt_with = record.is_link_record and (
             record.wall_ns <= self.echoed.get(host, -1) or self._awaits_a_test_of_its_links(host)
         )
-        if record.is_repeated_record:
-            is_dealt_with |= record.slot < self.passed.get(host, 0) or self._is_a_suspect(host)
         return is_dealt_with or record.slot < self.released.get(host, 0)
 
     def apply(self, record: Record, entry: Entry, slot: int) -> None:
@@ -91,17 +88,12 @@ class Hosts(Struct, eq=False):
                     standings.bring_back(host, ["absent"], wall_ns)
             case records.QueueDiagnosis():
                 self._queue(record, wall_ns, requested=bool(entry.request_id))
-            case records.Unprepare():
-                for host in record.failed:
-                    self.diagnoses.queue.setdefault(host, Wanted(record.reason))
             case records.Diagnose():
                 self.diagnoses.begin(record, slot - 1)
             case records.Diagnosed():
-                self._conclude(record, wall_ns, slot)
+                self._conclude(record, wall_ns)
             case records.Release(incident=int(number)):
                 standings.withdraw(record.hosts, number)
-            case records.Release(eviction=reason) if reason:
-                standings.lift(record.hosts, reason)
             case records.Release():
                 standings.release(record.hosts)
                 self.diagnoses.drop(record.hosts)
@@ -125,9 +117,8 @@ class Hosts(Struct, eq=False):
                     self.diagnoses.queue[host] = _wanted(host, finding, closing.incident)
 
     def place(self, holders: Iterable[str]) -> None:
-        """These have just been given places. Only a doubt of its own waits until one is idle."""
-        waiting = self.standings.aside.keys() | self.diagnoses.in_doubt
-        self.diagnoses.drop(host for host in holders if host not in waiting)
+        """These have just been given places, so they can be tested no more."""
+        self.diagnoses.drop(host for host in holders if host not in self.standings.aside)
 
     def age(self, oldest_ns: int) -> None:
         """After each record."""
@@ -137,10 +128,7 @@ class Hosts(Struct, eq=False):
 
     def _awaits_a_test_of_its_links(self, host: str) -> bool:
         wanted = self.diagnoses.wanted(host)
-        return wanted.of_a_link if wanted else self._is_a_suspect(host)  # it may be evicted
-
-    def _is_a_suspect(self, host: str) -> bool:
-        return bool(self.standings.behind(host, ["suspect"]))
+        return wanted is not None and wanted.of_a_link
 
     def _forget_tests_of_the_condemned(self) -> None:
         """Only a release brings these back, so only an operator has them tested."""
@@ -157,25 +145,22 @@ class Hosts(Struct, eq=False):
                 self.standings.add(host, Reason("doubt", record.reason, wall_ns, None, why))
                 self.lately_released.pop(host, None)
 
-    def _conclude(self, record: records.Diagnosed, wall_ns: int, slot: int) -> None:
+    def _conclude(self, record: records.Diagnosed, wall_ns: int) -> None:
         standings, queue = self.standings, self.diagnoses.queue
         self.paths.update(dict.fromkeys(record.paths, wall_ns))
         self.echoed.update(record.links_to_ns)
         for host, wanted in self.diagnoses.end(record, wall_ns).wanted.items():
             outcome = record.conclusions[host].outcome
-            self.passed.update({host: slot} if outcome == "passed" else {})
             is_a_path = tuple(sorted((host, wanted.pair))) in record.paths
             if wanted.incident and (outcome == "failed" or is_a_path):
                 self.explained.add(wanted.incident)
             if why := record.aside.get(host):
                 standings.add(host, Reason("diagnosis", why.reason, wall_ns, why.incident, why))
-            elif host in queue:
-                continue  # something new is against it
-            elif outcome == "passed" and standings.behind(host, FENCED):
+            elif host in queue or not standings.behind(host, FENCED):
+                continue  # something new is against it, or nothing is
+            elif outcome == "passed":
                 standings.bring_back(host, FENCED, wall_ns)
-            elif standings.behind(host, FENCED) or (
-                outcome == "inconclusive" and wanted.is_a_doubt
-            ):
+            else:
                 queue[host] = replace(wanted, requested=False, tries=wanted.tries + 1)
 
     def _begin(self, job: Job) -> None:
@@ -197,5 +182,4 @@ def _wanted(host: str, finding: Finding, incident: int) -> Wanted:
     is_of_two = finding.outcome == "ambiguous" and len(finding.hosts) == 2
     pair = finding.hosts[finding.hosts[0] == host] if is_of_two else ""
     of_a_path = is_of_two and finding.trouble == "cut"
-    of_a_link, rate = finding.trouble == "broken", finding.proof.bytes_per_s if finding.proof else 0
-    return Wanted(finding.summary, incident, pair, of_a_path, of_a_link, rate)
+    return Wanted(finding.summary, incident, pair, of_a_path, finding.trouble == "broken")

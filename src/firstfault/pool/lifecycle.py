@@ -11,7 +11,7 @@ from enum import StrEnum
 
 class HostState(StrEnum):
     SPARE = "spare"  # idle, with nothing against it
-    RESERVED = "reserved"  # has a place, or is prepared for one, and has yet to train there
+    RESERVED = "reserved"  # has a place, in which its ranks have yet to train
     ACTIVE = "active"  # has a place, and has trained there
     FENCED = "fenced"  # the trouble began there, so it gets no place until it is shown to be sound
     DIAGNOSING = "diagnosing"  # its tests are running
@@ -27,9 +27,9 @@ SPARE, RESERVED, ACTIVE, FENCED, DIAGNOSING, PROBATION, QUARANTINED, RETIRED = H
 MOVES: dict[HostState, frozenset[HostState]] = {
     state: frozenset({state, QUARANTINED, RETIRED, *onward})
     for state, onward in {
-        # A plan or a successor takes it, or it is tested on request.
+        # A plan takes it, or it is tested on request.
         SPARE: (RESERVED, FENCED, DIAGNOSING),
-        # Its replica trains, the host leaves its place, or its successor is given up.
+        # Its replica trains, or the host leaves its place.
         RESERVED: (ACTIVE, FENCED, SPARE, PROBATION),
         # Its replica restarts in place, or the host leaves its place. A job's end leaves it idle.
         ACTIVE: (RESERVED, FENCED, SPARE, PROBATION, DIAGNOSING),

@@ -49,14 +49,15 @@ class Reason(Struct, frozen=True):
     rests_on: frozenset[FailureKey] = frozenset()  # clearing any of these removes it
 
 
-class Standings(Struct, eq=False):
-    reasons: dict[str, list[Reason]] = {}  # oldest first
-    # These three follow from `reasons`.
-    aside: dict[str, Aside] = {}
-    strikes: dict[str, list[Reason]] = {}
-    noted: dict[str, Reason] = {}
-    returned_at_ns: dict[str, int] = {}  # the hosts that are on probation, and since when
-    _ageing: list[tuple[int, str]] = []  # a heap of each strike's and return's stamp
+class Standings:
+    def __init__(self) -> None:
+        self.reasons: dict[str, list[Reason]] = {}  # oldest first
+        # These three follow from `reasons`.
+        self.aside: dict[str, Aside] = {}
+        self.strikes: dict[str, list[Reason]] = {}
+        self.noted: dict[str, Reason] = {}
+        self.returned_at_ns: dict[str, int] = {}  # the hosts that are on probation, and since when
+        self._ageing: list[tuple[int, str]] = []  # a heap of each strike's and return's stamp
 
     @property
     def unplaceable(self) -> set[str]:
@@ -103,13 +104,6 @@ class Standings(Struct, eq=False):
     def withdraw(self, hosts: Iterable[str], incident: int) -> None:
         kinds = ("verdict", "origin")
         self._remove(hosts, lambda reason: reason.kind in kinds and reason.incident == incident)
-
-    def evictions_for(self, host: str, text: str) -> list[Reason]:
-        return [reason for reason in self.of(host, "eviction") if reason.text == text]
-
-    def lift(self, hosts: Iterable[str], text: str) -> None:
-        for host in hosts:
-            self._remove([host], self.evictions_for(host, text).__contains__)
 
     def aside_without(self, failures: Collection[FailureKey]) -> set[str]:
         """The hosts that would still be set aside, were these failures cleared."""

@@ -3,25 +3,20 @@
 1. Each host multiplies matrices, and then sums within itself. A failure there is its own.
 2. Each pair of members with a host in it exchanges data, one pair at a time.
 3. If a pair failed, the partners try each other, and the pairs that failed try again.
-4. Each host that has failed nothing by itself runs the site's command.
+4. Each host that has failed nothing runs the site's command.
 
 A pair's failure is a host's only if it fails twice with each of two members, both of which pass
 with another, and passes with none. Between two members that both pass with others, it is the
 path's. A member that has dropped out counts for nothing, so its death convicts nobody.
 
-A switch can let probes through and drop the job's transport. So every uplink between the host and
-one of those two must also be shown to carry it: by an exchange that passed, or by the job.
-For a host whose port was slow, an exchange that is as slow again has failed.
-
 All of it follows from the results so far. So any coordinator asks for the same test next.
 """
 
-from collections.abc import Iterator, Mapping, Set
+from collections.abc import Iterator, Mapping
 from itertools import combinations
 
 from firstfault.job.diagnosis import Conclusion, Test, TestKind, TestOutcome, TestResult
 from firstfault.job.hostlist import brief
-from firstfault.job.switches import Fabric
 from firstfault.pool.diagnoses import Diagnosis
 
 Pair = tuple[str, str]  # in order of name
@@ -77,20 +72,12 @@ class Trial:
         return "failed" if outcomes == {"failed"} else "inconclusive"
 
     def conclusion(
-        self,
-        host: str,
-        fabric: Fabric,
-        carrying: Set[str],
-        *,
-        is_reached: bool,
-        was_cut: bool,
-        may_retry: bool,
+        self, host: str, *, is_reached: bool, was_cut: bool, may_retry: bool
     ) -> Conclusion:
         """A host `is_reached` if it answers the probes of those that train.
 
         One that does not may only be behind a dead switch. So may its partners, which then still
         pass with each other: exchanges convict nobody if any member `was_cut` off at any time.
-        The job trains over the uplinks of the switches that are `carrying`.
         """
         mishap = self._mishap(host, (*_FIRST, "site"))
         if mishap and mishap.outcome == "failed":
@@ -102,17 +89,12 @@ class Trial:
         if passed := self._peers(host, "passed"):
             return Conclusion("passed", f"{self._passes(host)}, and with {brief(passed)}")
         if (sound := self._sound_that_fail(host)) and is_reached:
-            how = "are slow" if self._least_bytes_per_s(host) else "failed"
-            failed = f"exchanges with {brief(sound)} {how}"
+            failed = f"exchanges with {brief(sound)} failed"
             if was_cut:
                 return Conclusion("inconclusive", f"{failed}, but the network was cut meanwhile")
-            if doubt := self._switch_in_doubt(host, sound, fabric, carrying):
-                return Conclusion("inconclusive", f"{failed}, but {doubt} may be the cause")
             return Conclusion("failed", f"{failed}, and theirs pass")
         if not is_reached:
             return Conclusion("inconclusive", "no other host was shown to reach it")
-        if self._least_bytes_per_s(host) and (slow := self._peers(host, "failed")):
-            return Conclusion("inconclusive", f"exchanges with {brief(slow)} are still slow")
         if may_retry and self._peers(host, "inconclusive"):
             return Conclusion("inconclusive", "its partners dropped out")
         return Conclusion("passed", f"{self._passes(host)}; only probes have checked its network")
@@ -125,7 +107,8 @@ class Trial:
         if failed := [pair for pair in wanted if self._attempt(pair, 1) == "failed"]:
             yield from (self._together(pair, 1) for pair in self._pairs)
             yield from (self._together(pair, 2) for pair in failed)
-        yield self._alone(self._hosts, (*_FIRST, "site"))
+        left = tuple(host for host in self._hosts if not self._sound_that_fail(host))
+        yield self._alone(left, (*_FIRST, "site"))
 
     def _alone(self, hosts: tuple[str, ...], kinds: tuple[TestKind, ...]) -> dict[str, Test]:
         """Each host's first test with no result, unless one has gone wrong."""
@@ -144,20 +127,12 @@ class Trial:
 
     def _attempt(self, pair: Pair, attempt: int) -> TestOutcome:
         """Data must go both ways for either end to pass."""
-        results = [self._of(*each) for each in self._tests_of(pair, attempt).items()]
+        results = (self._of(*each) for each in self._tests_of(pair, attempt).items())
         outcomes = {result.outcome if result else None for result in results}
-        judged = [host for host in pair if host in self._hosts] or self._hosts
-        least = max(map(self._least_bytes_per_s, judged))
-        if any(r and not r.is_floor and 0 < r.bytes_per_s < least for r in results):
-            outcomes = {"failed"}
         if "passed" in outcomes:
             return "passed"
         is_whole = self._gone.keys().isdisjoint(pair)
         return "failed" if outcomes == {"failed"} and is_whole else "inconclusive"
-
-    def _least_bytes_per_s(self, host: str) -> float:
-        wanted = self._diagnosis.wanted.get(host)
-        return wanted.least_bytes_per_s if wanted else 0.0
 
     def _peers(self, host: str, outcome: TestOutcome) -> list[str]:
         pairs = (pair for pair in self._pairs if host in pair and self.outcome(pair) == outcome)
@@ -167,19 +142,6 @@ class Trial:
         """Members that fail with it and pass with another, if they are enough to single it out."""
         sound = [peer for peer in self._peers(host, "failed") if self._peers(peer, "passed")]
         return sound if len(sound) > 1 and not self._peers(host, "passed") else []
-
-    def _switch_in_doubt(
-        self, host: str, peers: list[str], fabric: Fabric, carrying: Set[str]
-    ) -> str:
-        """In words, what could part it from all of these `peers`, if anything."""
-        placed = [pair for pair in self._pairs if all(end in fabric for end in pair)]
-        passed = (fabric.between(*pair) for pair in placed if self.outcome(pair) == "passed")
-        proved = set(carrying).union(*passed)
-        ways = (fabric.between(*pair) for pair in placed if host in pair and {*pair} & {*peers})
-        doubted = min((way - proved for way in ways), key=len, default=None)
-        if doubted is None:
-            return "the site has not said where they are, and a switch"
-        return f"the uplink of {brief(doubted)}" if doubted else ""
 
     def _mishap(self, host: str, kinds: tuple[TestKind, ...]) -> TestResult | None:
         results = (self._of(host, self._test(kind)) for kind in kinds)

@@ -9,14 +9,12 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from firstfault.job.spec import Job
-from firstfault.job.topology import Topology
 from firstfault.job.view import View
 from firstfault.rank import run_folder as files
 from firstfault.rank.board import BoardFile
 from firstfault.rank.gpu import OwnGpu
 from firstfault.rank.progress import Progress
 from firstfault.rank.run_folder import Assignment
-from firstfault.rank.waits import Waits
 
 # An agent puts back a run folder that was removed within a second, or as soon as it restarts.
 FOLDER_WAIT_S = 30.0
@@ -37,9 +35,7 @@ class RankClient:
         self._log = _open_log(assignment)
         self._job = files.read_job(self._run_dir)
         self._view = files.read_view(self._run_dir)
-        self._replica = Topology(self._job).replica(assignment.rank)
         self._gpu = OwnGpu()
-        self._waits = Waits(self._job, time.monotonic())
         self._standing: object = None
         self._epoch: int | None = None
 
@@ -56,11 +52,8 @@ class RankClient:
     def publish(self, progress: Progress) -> None:
         """Costs no system call, unless it has news that should not wait for a heartbeat."""
         gpu = progress.gpu or self._gpu.address(progress)
-        self._waits.follow(progress, time.monotonic())
-        self._board.write(replace(progress, gpu=gpu, waited=progress.waited or self._waits.latest))
-        is_moving = self._view.prepared and self._view.preparation_of(self._replica)
-        boundary = (progress.step, progress.between_steps) if is_moving else None
-        standing = (progress.state, progress.trained, progress.prepared, boundary)
+        self._board.write(replace(progress, gpu=gpu) if gpu else progress)
+        standing = (progress.state, progress.trained)
         if standing != self._standing:
             self._standing = standing
             files.ring(self._run_dir / files.AGENT_BELL)

@@ -3,14 +3,11 @@
 A file is a line that names its format, a digest of the rest, and then its data. It is written
 under a temporary name, synced, and then given its name by a hard link, which only one writer can
 make. Paths are relative to the folder. Any method may raise OSError.
-
-Files that other programs read have no such header.
 """
 
 import errno
 import hashlib
 import os
-import secrets
 import shutil
 import tempfile
 from collections.abc import Callable, Iterable, Iterator
@@ -20,13 +17,11 @@ from typing import Any, BinaryIO, cast
 
 import xxhash
 
-MAGIC = b"firstfault checkpoint 3\n"
+MAGIC = b"firstfault checkpoint 2\n"
 _DIGESTS: dict[bytes, Callable[..., Any]] = {
     b"firstfault checkpoint 1\n": hashlib.sha256,
-    b"firstfault checkpoint 2\n": xxhash.xxh3_128,
     MAGIC: xxhash.xxh3_128,
 }
-_REMOVED, _DRAFT, _CLOSED = ".removed-", ".draft-", ".closed"
 _NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 
 Stream = Callable[[BinaryIO], object]  # writes or reads a file's data
@@ -50,9 +45,7 @@ class Disk:
         """Leaves a file that is already there as it is. The data is never held in memory."""
         folder = (self.root / path).parent
         folder.mkdir(parents=True, exist_ok=True)
-        with tempfile.NamedTemporaryFile(dir=folder, prefix=_DRAFT) as temporary:
-            if (folder / _CLOSED).exists():
-                raise FileNotFoundError(errno.ENOENT, "Its folder is being removed", path)
+        with tempfile.NamedTemporaryFile(dir=folder, prefix=".") as temporary:
             file, digest = cast(BinaryIO, temporary.file), _DIGESTS[MAGIC]
             start = file.seek(len(MAGIC) + digest().digest_size)
             write(file)
@@ -70,31 +63,6 @@ class Disk:
         with suppress(FileExistsError):
             os.link(self.root / existing, self.root / path)
         self.sync(path)
-
-    def link_all(self, existing: str, folder: str) -> None:
-        """Each file of one folder into another. Many may be doing so at once."""
-        wanted = set(self.names(existing)).difference(self.names(folder))
-        for name in (each for each in wanted if not each.startswith(".")):
-            (self.root / folder).mkdir(parents=True, exist_ok=True)
-            with suppress(FileExistsError):
-                os.link(self.root / existing / name, self.root / folder / name)
-        if self.names(folder):
-            self.sync(f"{folder}/any")
-
-    @contextmanager
-    def new_data_file(self, folder: str) -> Iterator[tuple[BinaryIO, str]]:
-        """With its path from the folder above. It is whole only once another file names it."""
-        (self.root / folder).mkdir(parents=True, exist_ok=True)
-        path = Path(folder, f"{secrets.token_hex(6)}.distcp")
-        try:
-            with (self.root / path).open("x+b") as file:
-                yield file, str(path.relative_to(path.parents[1]))
-                file.flush()
-                os.fsync(file.fileno())
-        except OSError:
-            self.remove(str(path))
-            raise
-        self.sync(str(path))
 
     def sync(self, path: str) -> None:
         """Makes its name durable, whoever made it."""
@@ -123,35 +91,11 @@ class Disk:
             yield file
 
     def remove(self, path: str) -> None:
-        """A file, or a folder with all in it. Somebody else may be removing it too.
-
-        A folder goes at once, so a file that is being written in it cannot outlast the rest.
-        """
-        if (place := self.root / path).is_dir():
-            try:
-                place.rename(place.with_name(f"{_REMOVED}{secrets.token_hex(6)}"))
-            except FileNotFoundError:
-                pass
-            except OSError:  # a full disk may have no room for a new name
-                shutil.rmtree(place, ignore_errors=True)
-            for each in list(place.parent.glob(f"{_REMOVED}*")):
-                shutil.rmtree(each, ignore_errors=True)
+        """A file, or a folder with all in it. Somebody else may be removing it too."""
+        if (self.root / path).is_dir():
+            shutil.rmtree(self.root / path, ignore_errors=True)
         else:
             (self.root / path).unlink(missing_ok=True)
-
-    @contextmanager
-    def closed(self, folder: str) -> Iterator[None]:
-        """No `create` succeeds there meanwhile: a writer sees the mark, or loses its draft."""
-        mark = self.root / folder / _CLOSED
-        with suppress(OSError):  # it is gone, or the disk has no room even for a name
-            mark.touch()
-        for name in self.names(folder):
-            if name.startswith(_DRAFT):
-                self.remove(f"{folder}/{name}")
-        try:
-            yield
-        finally:
-            mark.unlink(missing_ok=True)
 
     def is_full(self) -> bool:
         try:
@@ -164,20 +108,6 @@ class Disk:
 
     def put(self, path: str, data: bytes) -> None:
         self.create(path, lambda file: file.write(data))
-
-    def put_bare(self, path: str, data: bytes, named: Iterable[str]) -> None:
-        """With no header. It appears only if the files that it has `named` are beside it."""
-        folder = Path(path).parent
-        with self.new_data_file(str(folder)) as (file, name):
-            self.check_holds(str(folder), named)
-            file.write(data)
-        self.link(draft := str(folder.parent / name), path)
-        self.remove(draft)
-
-    def check_holds(self, folder: str, paths: Iterable[str]) -> None:
-        """For a writer that has begun a file there, and may have brought a pruned folder back."""
-        for each in paths:
-            (self.root / folder / each).stat()
 
     def get(self, path: str) -> bytes | None:
         """None if it is unreadable."""

@@ -5,13 +5,12 @@ A zombie may never hear that it was replaced, so nothing here relies on the send
 1. A sender whose generation is below its replica's in the receiver's latest view is refused.
 2. The first process seen for a rank and generation owns them. Any other process is refused,
    so a rebooted host cannot pick up where its lost ranks left off.
-3. A prepared process hears only those of its replica that have its own ticket.
 """
 
 from msgspec import Struct
 
 from firstfault.job.topology import Topology
-from firstfault.job.view import View, is_ticket
+from firstfault.job.view import View
 
 
 class Sender(Struct, frozen=True, array_like=True, gc=False):
@@ -23,7 +22,7 @@ class Sender(Struct, frozen=True, array_like=True, gc=False):
 def outdated(view: View, replica: int, generation: int) -> str:
     """Why this generation may no longer act, or "" if it may."""
     current = view.generation(replica)
-    if generation == current or (generation > current and not is_ticket(current)):
+    if generation >= current:
         return ""
     return f"generation {generation} of replica {replica} was replaced by generation {current}"
 

@@ -5,13 +5,9 @@ Within a job the ledger decides, and the folder only stores:
 1. A full restart loads exactly the checkpoint that its plan names. If that names none, it loads
    what the job began from. Only after a reboot may it load a later one, of which the ledger is then
    told. Every writer that signed that one must have ended before the plan. And a checkpoint at a
-   `break` lacks what the script had set for the lines after it, so a plan names the one before.
+   `break` lacks what the script had set for the lines after it, so it stands for the one before.
 2. A job deletes only its own checkpoints, and only those before the one that the ledger holds.
    No plan goes back past that one, so a rank with any view, however old, may prune by it.
-   A rollback is the exception. It names only a step, and fails if that has been pruned. Nothing
-   that was saved before a rollback is pruned after it. And if many have gone unrecorded, those in
-   their middle are deleted, so that they cannot fill the storage.
-   A lineage that finds its checkpoint damaged or gone says so, and the next loads the one before.
 
 Between jobs there may be no common ledger, so the folder's head decides:
 
@@ -24,29 +20,20 @@ Any method may raise OSError. `tests/rank/folder_model.py` tries these acts in e
 """
 
 import re
-from collections.abc import Iterator, Sequence
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import ExitStack, suppress
 from itertools import islice
 from pathlib import Path
-from typing import NamedTuple
+from typing import BinaryIO, NamedTuple
 
 import msgspec
 import xxhash
 
-from firstfault.job.rollback import MAX_KEPT
 from firstfault.job.view import Checkpoint, View
 from firstfault.rank.directory import highest_view
-from firstfault.rank.disk import Disk, Stream, lacks_room, numbered
+from firstfault.rank.disk import Disk, Stream, Unreadable, lacks_room, numbered
 from firstfault.rank.fence import outdated
 from firstfault.rank.lineages import BY_BREAK, Intent, Lineage, Lineages, Shape, Unusable, folder_of
-
-# A ledger that is not heard from holds one of the first few checkpoints since, if it has lost the
-# job, or one of the last few, if it has lost only the host that prunes.
-UNRECORDED_KEPT = 3
-
-
-class Damaged(Unusable):
-    """A file of the checkpoint to be loaded is missing or damaged."""
 
 
 class UnseenFolderError(OSError):
@@ -83,7 +70,6 @@ class Folder:
         self._disk, self._shape, self._shard = disk, shape, shard
         self._intents: dict[int, Intent] = {}
         self._has_seen_job = False
-        self._without_updates: set[str] = set()
         self.root = disk.root
         self.path_hash = xxhash.xxh32_intdigest(bytes(disk.root)) or 1  # 0 means "not known"
 
@@ -107,41 +93,28 @@ class Folder:
             return self._choose_origin(view)  # a full folder can be read, and each save tries again
         return own.origin
 
-    def copies(self, view: View, origin: Checkpoint) -> list[str]:
-        """The folders that may hold its files."""
+    def read(self, view: View, origin: Checkpoint, read: Stream) -> None:
+        with ExitStack() as files:
+            read(self.open(view, origin, files))
+
+    def open(self, view: View, origin: Checkpoint, files: ExitStack) -> BinaryIO:
+        """This rank's shard, which stays open in `files`."""
+        copies = self._copies(view, origin)
+        for copy in copies:
+            with suppress(Unreadable):
+                return files.enter_context(self._disk.opened(f"{copy}/shard-{self._shard}"))
         found = self._look()
-        own = found.begun_in(view.lineage, view)
-        return [*found.copies(origin, own), *([own.parent] if own else [])]
-
-    def shape_of(self, origin: Checkpoint) -> Shape:
-        return self._look().shape_of(origin)
-
-    def unreadable(self, view: View, origin: Checkpoint, name: str) -> Fenced | Damaged:
-        """What it means that none of those has a sound file of that name."""
-        found, copies = self._look(), self.copies(view, origin)
         if any(
             lineage.epoch >= view.lineage and found.is_complete(Checkpoint(lineage.number, step))
             for lineage in found.of_job(view)
             for step in lineage.steps
         ):
-            return Fenced("the job has trained on without this rank, and pruned what it began from")
+            raise Fenced("the job has trained on without this rank, and pruned what it began from")
         holding = next((copy for copy in copies if self._disk.names(copy)), copies[0])
-        return Damaged(f"{name} of {self.root / holding} is missing or damaged")
-
-    def pass_over(self, view: View, origin: Checkpoint) -> Checkpoint | None:
-        """Returns what the next lineage will load in its place, if there is any such."""
-        found = self._look()
-        own, earlier = found.begun_in(view.lineage, view), _before(found, origin)
-        if not (own and earlier) or view.goes_back_to:
-            return None
-        self._disk.link(f"{own.folder}/intent", f"{own.folder}/damaged")
-        return earlier
-
-    def passed_over(self, view: View) -> Checkpoint | None:
-        """What the lineage before this view's found damaged."""
-        earlier = [each for each in self._look().of_job(view) if each.epoch < view.lineage]
-        found = (each.origin for each in earlier[-1:] if each.found_damage and not each.claimed)
-        return next(found, None)
+        raise Unusable(
+            f"shard {self._shard} of {self.root / holding} is missing or damaged; "
+            "remove that folder, and run the job again, to resume from the checkpoint before it"
+        )
 
     def is_of_job(self, view: View, origin: Checkpoint) -> bool:
         return any(each.number == origin.lineage for each in self._look().of_job(view))
@@ -152,8 +125,6 @@ class Folder:
         A lineage's first step stands for whatever it began from.
         """
         own, named = self._look().begun_in(view.lineage, view), view.restore
-        if own and view.goes_back_to:
-            return Checkpoint(view.lineage, _first_step(own))
         has_gone_back = own and named and _first_step(own) < named.step
         may_differ = view.ended or has_gone_back or (named and named.lineage < view.first_epoch)
         if own and may_differ and (named.step if named else 0) != _first_step(own):
@@ -199,15 +170,6 @@ class Folder:
         if reason := outdated(self.show(view), replica, generation):
             raise Fenced(reason)
 
-    def place_of(self, view: View, replica: int, generation: int, step: int) -> str | None:
-        """The folder for a step's slices. None if this host sees none of its lineage."""
-        self.check_not_fenced(view, replica, generation)
-        return self.folder_of(view, step)
-
-    def folder_of(self, view: View, step: int) -> str | None:
-        own = self._look().begun_in(view.lineage, view)
-        return folder_of(Checkpoint(own.number, step)) if own else None
-
     def save(
         self,
         view: View,
@@ -243,18 +205,13 @@ class Folder:
     def read_next(self, view: View, origin: Checkpoint) -> bytes | None:
         return self._get(view, origin, f"next-{self._shard}")
 
-    def remove_update(self, view: View, origin: Checkpoint) -> None:
-        for copy in self.copies(view, origin):
-            self._disk.remove(f"{copy}/update-{self._shard}")
-            self._disk.remove(f"{copy}/update-slices-{self._shard}")
-
     def save_late(self, view: View, replica: int, step: int, data: bytes) -> None:
         if own := self._look().begun_in(view.lineage, view):
             path = f"{folder_of(Checkpoint(own.number, step))}/late-{replica}-{self._shard}"
             self._disk.put(path, data)
 
     def late_replicas(self, view: View, origin: Checkpoint) -> list[int]:
-        names = {name for copy in self.copies(view, origin) for name in self._disk.names(copy)}
+        names = {name for copy in self._copies(view, origin) for name in self._disk.names(copy)}
         end = f"-{self._shard}"
         return numbered((name.removesuffix(end) for name in names if name.endswith(end)), "late-")
 
@@ -279,21 +236,6 @@ class Folder:
                 return Checkpoint(view.lineage, checkpoint.step)
         return None
 
-    def kept(self, view: View) -> tuple[int, ...]:
-        """The steps that a rollback may name, the latest first."""
-        found = self._look()
-        loadable = _loadable(found, found.begun_in(view.lineage, view))
-        return tuple(each.step for each in islice(loadable, MAX_KEPT))
-
-    def before_break(self, view: View, step: int) -> int:
-        """The step that a restart would load, if the loop were left by a `break` at `step`."""
-        found = self._look()
-        own = found.begun_in(view.lineage, view)
-        saved = (Checkpoint(own.number, each) for each in own.steps if each <= step) if own else ()
-        if latest := next(filter(found.is_complete, saved), None):
-            return earlier.step if (earlier := found.before_any_break(latest)) else 0
-        return _first_step(own) if own else 0
-
     # The script's own files
 
     def turn(self, view: View, step: int, earlier: int) -> Turn:
@@ -306,11 +248,6 @@ class Folder:
 
     def take_turn(self, path: Path, turn: Turn) -> bool:
         """Leaves a mark for that file, and then says whether no later turn has left one."""
-        found = self._look()
-        if first := found.by_number.get(turn.job):
-            ours = (each for each in found.by_number.values() if each.job == first.job)
-            if first.intent and any(each.epoch > turn.epoch for each in ours):
-                return False  # the job has been restarted, though it may have yet to train
         marks = _marks_of(path)
         self._disk.put(f"{marks}/{turn}", b"")
         others = self.turns_at(path)
@@ -321,11 +258,8 @@ class Folder:
 
     # Pruning
 
-    def prune(self, view: View, keep: int | None, also: Sequence[int] = ()) -> bool:
-        """Spares the job's last `keep`, and the last up to each step in `also`.
-
-        True if more can go once the ledger catches up.
-        """
+    def prune(self, view: View, keep: int | None) -> bool:
+        """Spares the job's last `keep`. True if more can go once the ledger catches up."""
         found = self._look()
         recorded = named = _of_this_job(view.recorded, view)
         if named and (lineage := found.begun_in(named.lineage, view)):
@@ -337,67 +271,34 @@ class Folder:
                     Checkpoint(owner.epoch, earlier.step) if earlier and owner and is_ours else None
                 )
         is_waiting = False
-        for path, superseded_from in self._unwanted(found, view, keep, also):
+        for path, superseded_from in self._unwanted(found, view, keep):
             if not (recorded and recorded >= superseded_from):
                 is_waiting |= not (named and named >= superseded_from)
             # If a restart has gone back past it, it holds work that is yet to be done again.
             elif recorded.step + 1 >= superseded_from.step:
-                self._remove(path)
-        self._drop_updates(found, view, recorded)
-        if keep:
-            self._thin(found, view, keep, also)
+                for shard in range(self._shape.shards):
+                    self._disk.remove(f"{path}/shard-{shard}")
+                self._disk.remove(path)
         return is_waiting
-
-    def _remove(self, path: str) -> None:
-        for shard in range(self._shape.shards):
-            self._disk.remove(f"{path}/shard-{shard}")
-        self._disk.remove(path)
-
-    def _drop_updates(self, found: Lineages, view: View, recorded: Checkpoint | None) -> None:
-        """Only a full restart applies one, and none goes back past what the ledger holds."""
-        for lineage in found.of_job(view) if recorded else ():
-            for step in lineage.steps:
-                path = folder_of(Checkpoint(lineage.number, step))
-                is_past = recorded and recorded >= Checkpoint(lineage.epoch, step + 1)
-                if is_past and path not in self._without_updates:
-                    for name in sorted(self._disk.names(path)):
-                        if name.startswith("update-"):
-                            self._disk.remove(f"{path}/{name}")
-                    self._without_updates.add(path)
-
-    def _thin(self, found: Lineages, view: View, keep: int, also: Sequence[int]) -> None:
-        own, heard = found.begun_in(view.lineage, view), view.recorded
-        if own is None or own != found.of_job(view)[-1]:
-            return
-        since = heard.step if heard and heard.lineage == view.lineage else -1
-        later = (Checkpoint(own.number, step) for step in own.steps if step > since)
-        unrecorded = list(filter(found.is_complete, later))
-        for each in unrecorded[max(keep, UNRECORDED_KEPT) : -UNRECORDED_KEPT]:
-            if each not in _wanted(found, view, keep, also):
-                self._remove(folder_of(each))
 
     def clear_failed(self, view: View, step: int) -> None:
         """For a writer whose last save failed: what is incomplete before `step` will stay so."""
         found = self._look()
         if own := found.begun_in(view.lineage, view):
             for checkpoint in (Checkpoint(own.number, each) for each in own.steps if each < step):
-                if found.is_complete(checkpoint):
-                    continue
-                with self._disk.closed(folder_of(checkpoint)):  # against a late last shard
-                    if not found.is_complete(checkpoint):
-                        self._disk.remove(folder_of(checkpoint))
+                if not found.is_complete(checkpoint):
+                    self._disk.remove(folder_of(checkpoint))
 
     def _unwanted(
-        self, found: Lineages, view: View, keep: int | None, also: Sequence[int]
+        self, found: Lineages, view: View, keep: int | None
     ) -> Iterator[tuple[str, Checkpoint]]:
         """Each path, with the first of the ledger's checkpoints that would supersede it."""
-        wanted = _wanted(found, view, keep, also)
-        for lineage in _since_any_rollback(found, view):
+        history = found.history(found.begun_in(view.lineage, view))
+        wanted = set(islice(filter(found.is_complete, history), keep or 0))
+        for lineage in found.of_job(view):
             if lineage.has_parent:
                 yield lineage.parent, Checkpoint(lineage.epoch, _first_step(lineage) + 1)
-            recent = (Checkpoint(lineage.number, step) for step in lineage.steps[1:4])
-            cut_short = (each.step for each in recent if not found.is_complete(each))
-            for step in lineage.steps if keep else cut_short:
+            for step in lineage.steps if keep else ():
                 if (checkpoint := Checkpoint(lineage.number, step)) not in wanted:
                     yield folder_of(checkpoint), Checkpoint(lineage.epoch, step + 1)
 
@@ -406,8 +307,13 @@ class Folder:
     def _look(self) -> Lineages:
         return Lineages(self._disk, self._shape, self._intents)
 
+    def _copies(self, view: View, origin: Checkpoint) -> list[str]:
+        found = self._look()
+        own = found.begun_in(view.lineage, view)
+        return [*found.copies(origin, own), *([own.parent] if own else [])]
+
     def _get(self, view: View, origin: Checkpoint, name: str) -> bytes | None:
-        found = (self._disk.get(f"{copy}/{name}") for copy in self.copies(view, origin))
+        found = (self._disk.get(f"{copy}/{name}") for copy in self._copies(view, origin))
         return next((data for data in found if data is not None), None)
 
     def _stands(self, own: Lineage, view: View) -> bool:
@@ -419,7 +325,7 @@ class Folder:
         if own.origin is None or _of_this_job(view.restore, view):
             return True
         if (choice := self._disk.get(path := f"{own.folder}/choice")) is None:
-            # With no other to choose, `unreadable` says what is missing.
+            # With no other to choose, `read` says what is missing.
             stands = is_held or own.claimed or self._choose_origin(view) == own.origin
             self._disk.put(path, b"stands" if stands else b"void")
             choice = self._disk.get(path)
@@ -455,21 +361,6 @@ class Folder:
 
     def _choose_origin(self, view: View) -> Checkpoint | None:
         found = self._look()
-        origin, tried = self._first_choice(found, view), found.of_job(view)
-        damaged = {each.origin for each in tried if each.found_damage and not each.claimed}
-        while origin and origin in damaged and not view.goes_back_to:
-            damaged.remove(origin)
-            origin = _before(found, origin) or origin
-        return origin
-
-    def _first_choice(self, found: Lineages, view: View) -> Checkpoint | None:
-        if step := view.goes_back_to:
-            if named := next((c for c in _loadable(found, found.head()) if c.step == step), None):
-                return named
-            raise Unusable(
-                f"{self.root} no longer holds the checkpoint of step {step}; "
-                "start the job again, and roll it back to another"
-            )
         if later := _later_than_planned(found, view):
             return found.before_any_break(later)
         if planned := _of_this_job(view.restore, view):
@@ -496,10 +387,8 @@ class Folder:
         """Links the files of a lineage's parent. False if one of its shards is gone."""
         if own.origin is None:
             return True
-        found = self._look()
-        copies, shards = found.copies(own.origin, own), range(found.shape_of(own.origin).shards)
-        # Its own first, so that ranks which start together share the work.
-        for wanted in (shards[self._shard :][:1], shards):
+        copies, shards = self._look().copies(own.origin, own), range(self._shape.shards)
+        for wanted in ([self._shard], shards):  # so ranks that start together share the work
             held = self._disk.names(own.parent)
             if missing := [shard for shard in wanted if f"shard-{shard}" not in held]:
                 for copy in copies:
@@ -508,16 +397,12 @@ class Folder:
 
     def _link_shards(self, copy: str, parent: str, shards: list[int]) -> None:
         """A shard is linked last and pruned first, so whoever holds it holds what came late."""
-        kinds = "late-", "shared-", "next-", "update-", "slices-"
+        kinds = "late-", "shared-", "next-"
         late = [name for name in self._disk.names(copy) if name.startswith(kinds)]
         for shard in shards:
-            beside = [name for name in late if name.endswith(f"-{shard}")]
-            for name in sorted(beside, key=lambda name: "slices" not in name):
-                link = self._disk.link_all if "slices" in name else self._disk.link
+            for name in (*(name for name in late if name.endswith(f"-{shard}")), f"shard-{shard}"):
                 with suppress(FileNotFoundError):
-                    link(f"{copy}/{name}", f"{parent}/{name}")
-            with suppress(FileNotFoundError):
-                self._disk.link(f"{copy}/shard-{shard}", f"{parent}/shard-{shard}")
+                    self._disk.link(f"{copy}/{name}", f"{parent}/{name}")
 
     def _unseen(self) -> UnseenFolderError:
         return UnseenFolderError(
@@ -526,32 +411,8 @@ class Folder:
         )
 
 
-def _wanted(found: Lineages, view: View, keep: int | None, also: Sequence[int]) -> set[Checkpoint]:
-    history = list(found.history(found.begun_in(view.lineage, view)))
-    wanted = set(islice(filter(found.is_complete, history), keep or 0))
-    for last in also:
-        earlier = (each for each in history if each.step <= last)
-        wanted.update(islice(filter(found.is_complete, earlier), 1))
-    return wanted
-
-
-def _before(found: Lineages, checkpoint: Checkpoint) -> Checkpoint | None:
-    earlier = _loadable(found, found.by_number.get(checkpoint.lineage))
-    return next((each for each in earlier if each.step < checkpoint.step), None)
-
-
 def _first_step(lineage: Lineage) -> int:
     return lineage.origin.step if lineage.origin else 0
-
-
-def _loadable(found: Lineages, lineage: Lineage | None) -> Iterator[Checkpoint]:
-    whole = filter(found.is_complete, found.history(lineage))
-    return (each for each in whole if found.before_any_break(each) == each)
-
-
-def _since_any_rollback(found: Lineages, view: View) -> list[Lineage]:
-    since = view.rollback.epoch if view.rollback else 0
-    return [lineage for lineage in found.of_job(view) if lineage.epoch >= since]
 
 
 def _marks_of(path: Path) -> str:
@@ -565,7 +426,7 @@ def _of_this_job(checkpoint: Checkpoint | None, view: View) -> Checkpoint | None
 
 def _later_than_planned(found: Lineages, view: View) -> Checkpoint | None:
     """Shards are listed before signatures, so whoever wrote one of them is seen."""
-    if not view.ended or found.head() not in _since_any_rollback(found, view):
+    if not view.ended or found.head() not in found.of_job(view):
         return None
     planned, ours = _of_this_job(view.restore, view), {each.number for each in found.of_job(view)}
     for each in found.history(found.head()):

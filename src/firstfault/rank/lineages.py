@@ -3,11 +3,8 @@
     lineage-2/intent           whose lineage this is, and the checkpoint that it starts from
     lineage-2/claim            the same file, once every rank has loaded that and trained with it
     lineage-2/choice           whether that checkpoint stands, or was pruned before it was linked
-    lineage-2/damaged          the intent again, if a rank has found that checkpoint to be so
     lineage-2/void             the intent again, in the second case
-    lineage-2/step-20/shard-3  the index of that shard's slices; before format 3, the shard itself
-    lineage-2/step-20/slices-3/
-    lineage-2/step-20/.metadata
+    lineage-2/step-20/shard-3
     lineage-2/step-20/by-5-h7  a rank of generation 5 on that host has begun to write a shard
     lineage-2/step-20/shared-3 the means of the metrics that were shared just after that step
     lineage-2/step-20/next-3   the inputs and the sketch of its writer's next gradient
@@ -38,25 +35,22 @@ from firstfault.job.view import Checkpoint, View
 from firstfault.rank.disk import Disk, numbered
 
 BY_BREAK = "by-break"  # beside the shards of a checkpoint that ended a loop so
-METADATA = ".metadata"  # beside them too, for `torch.distributed.checkpoint`
 
 
 class Unusable(Exception):
     """This job cannot use the folder as it is, from any host."""
 
 
-class Shape(Struct, frozen=True, omit_defaults=True):
-    tp: int  # times cp
+class Shape(Struct, frozen=True):
+    tp: int
     pp: int
-    tied: int = 1  # the replicas that hold one copy of the state between them
 
     @property
     def shards(self) -> int:
-        return self.tp * self.pp * self.tied
+        return self.tp * self.pp
 
     def __str__(self) -> str:
-        ties = f" and {self.tied} replicas tied by --shard or --ep" * (self.tied > 1)
-        return f"--tp {self.tp} --pp {self.pp}{ties}"
+        return f"--tp {self.tp} --pp {self.pp}"
 
 
 class Intent(Struct, frozen=True):
@@ -74,7 +68,6 @@ class Lineage(Struct, frozen=True):
     steps: tuple[int, ...]  # that have a folder, complete or not; the newest first
     has_parent: bool  # it holds links to its parent's shards
     is_void: bool = False  # its parent was pruned before that, so its ranks chose again
-    found_damage: bool = False  # in its parent
 
     @property
     def folder(self) -> str:
@@ -173,11 +166,8 @@ class Lineages:
             if lineage and lineage.intent:
                 if shards < lineage.intent.shape.shards:
                     continue
-                if (shape := lineage.intent.shape) != self._shape:
-                    held = (self._disk.names(copy) for copy in self.copies(checkpoint))
-                    if shape.pp == self._shape.pp and any("slices-0" in each for each in held):
-                        return checkpoint
-                    raise self._other_shape(f"was written with {shape}")
+                if lineage.intent.shape != self._shape:
+                    raise self._other_shape(f"was written with {lineage.intent.shape}")
             if shards > self._shape.shards:
                 raise self._other_shape(f"has {shards} shards")
             if shards == self._shape.shards:
@@ -204,11 +194,7 @@ class Lineages:
         return [folder_of(checkpoint), *(child.parent for child in children if child.has_parent)]
 
     def is_complete(self, checkpoint: Checkpoint) -> bool:
-        return len(self._shards_in(folder_of(checkpoint))) == self.shape_of(checkpoint).shards
-
-    def shape_of(self, checkpoint: Checkpoint) -> Shape:
-        owner = self.by_number.get(checkpoint.lineage)
-        return owner.intent.shape if owner and owner.intent else self._shape
+        return len(self._shards_in(folder_of(checkpoint))) == self._shape.shards
 
     def writers(self, checkpoint: Checkpoint) -> list[tuple[str, int]]:
         """The host and generation of each process that has begun to write a shard of it."""
@@ -242,8 +228,9 @@ class Lineages:
         if not files and not steps:
             return None
         intent = self._intents[number] if files else None
-        marks = ("parent" in names, "void" in names, "damaged" in names)
-        return Lineage(number, intent, files != ["intent"], steps, *marks)
+        return Lineage(
+            number, intent, files != ["intent"], steps, "parent" in names, "void" in names
+        )
 
     def _other_shape(self, fact: str) -> Unusable:
         return Unusable(

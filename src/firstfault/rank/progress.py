@@ -3,11 +3,8 @@
 from msgspec import Struct
 
 from firstfault.evidence.comparisons import Comparison
-from firstfault.evidence.links import Waited
 from firstfault.evidence.positions import BlockedOn, Op, RankState
-from firstfault.job.rollback import Kept
-from firstfault.job.spec import Data
-from firstfault.job.view import Checkpoint, Readiness
+from firstfault.job.view import Checkpoint
 
 START_ALLOWANCE_S = 10.0  # beyond twice the job's `resync_s`, until a rank first publishes
 SLICE = " slice"  # follows the address of a GPU of which a rank has only a MIG instance
@@ -53,8 +50,3 @@ class Progress(Struct, frozen=True, array_like=True, gc=False):
     unverified: str = ""  # why replicas cannot check each other's gradients
     # When its main thread last moved, if only others have since, and it waits for none of them.
     main_moved_at_s: float | None = None
-    prepared: Readiness = "loading"  # how far it has got, while it has no generation
-    waited: Waited | None = None
-    kept: Kept | None = None  # checkpoints
-    data: Data = ""
-    nccl_failure: str = ""  # why NCCL failed its self-test

@@ -10,7 +10,6 @@ So a replica that leaves or joins costs new connections only to its own neighbou
 
 from bisect import bisect_left
 from collections.abc import Iterable, Sequence
-from copy import copy
 from functools import cached_property, lru_cache
 
 from msgspec import Struct
@@ -114,7 +113,7 @@ class Routes:
     def __init__(
         self, topology: Topology, view: View, rank: int, standing_by: tuple[int, ...] = ()
     ) -> None:
-        self._topology, self._rank = copy(topology), rank  # a later view may add replicas to it
+        self._topology, self._rank = topology, rank
         self.view, self.standing_by = view, standing_by
         self._summing = replace(view, healing=view.healing + standing_by) if standing_by else view
         self.members = members_of(topology, self._summing)  # of that group

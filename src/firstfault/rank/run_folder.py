@@ -11,8 +11,6 @@ rank-R-gG.out           a FIFO that takes its output, which its waiter copies to
 rank-R-gG.pid           written by the launcher, so that the agent's successor can adopt it
 rank-R-gG.held          when its output last had to wait for the console, written by its waiter
 rank-R-gG.exit          lines of a pid and its exit status, of which that pid's last counts
-
-A prepared process keeps the names that it was started with, which have pT for its ticket -T.
 """
 
 import os
@@ -25,7 +23,7 @@ from msgspec import Struct
 
 from firstfault.files import replace_file
 from firstfault.job.spec import Job
-from firstfault.job.view import View, is_ticket
+from firstfault.job.view import View
 
 FORMAT = 1
 VARIABLE = "FIRSTFAULT_SEAT"
@@ -45,17 +43,12 @@ class Assignment(Struct, frozen=True, kw_only=True):
     host: str
     rank: int
     local_rank: int
-    generation: int  # or a ticket, if it is started before its plan
+    generation: int
     run_dir: str
     log_path: str
 
     def path(self, suffix: str) -> Path:
         return Path(self.run_dir, f"{stem(self.rank, self.generation)}.{suffix}")
-
-    def likely_generation(self, view: View) -> int:
-        """For a script's eyes. A prepared process gets its own from a plan that is yet to come."""
-        adopted = (view.generation(r) for r, t in view.tickets.items() if t == self.generation)
-        return next(adopted, view.epoch + 1) if is_ticket(self.generation) else self.generation
 
     def environment(self) -> dict[str, str]:
         return {VARIABLE: msgspec.json.encode(self).decode()}
@@ -70,7 +63,7 @@ class Assignment(Struct, frozen=True, kw_only=True):
 
 
 def stem(rank: int, generation: int) -> str:
-    return f"rank-{rank}-{'p' if is_ticket(generation) else 'g'}{abs(generation)}"
+    return f"rank-{rank}-g{generation}"
 
 
 def announce(run_dir: Path, value: Job | View) -> None:

@@ -20,11 +20,7 @@ healing, unstarted, retries     ranks that fail to heal or to start; when anothe
 closings, sanctions             how a verdict closes, and what that means for its hosts
 fatal_records                   those that get no verdict
 returns, witnesses              how a host that was replaced comes back to the pool
-successors, preparing           processes that start on spares before any plan, and when they do
-evictions, switching            those that wait; the moment at which a successor takes over
-operations                      operators' actions that take time, and when each is done
-resizing                        which sizes a job may have, and when it gets another
-codes, rolling                  which code each replica runs; whose turn it is in a rollout
+evictions                       those that wait, so as to roll nothing back
 sit_out                         going on without a replica, and taking it back
 laggards                        hosts that stay slow, or keep dropping out
 wrong_numbers                   replicas that have lost comparisons with their twins

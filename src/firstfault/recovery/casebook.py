@@ -2,25 +2,20 @@
 
 from collections.abc import Callable, Iterable
 
-from msgspec import Struct, field
-
-from firstfault.attribution.verdict import TRAINS_ON
 from firstfault.incident import Incident
 from firstfault.job.topology import Topology
 from firstfault.records import Closing, Plan, Ruling
 from firstfault.recovery.packed import PackedList
 from firstfault.recovery.replicas import Replicas
 
+_LAGGING = ("slow", "flaky", "wrong")  # such a host trains on until it is swapped
 
-class Casebook(Struct, eq=False):
-    incidents: PackedList[Incident] = field(default_factory=lambda: PackedList(Incident))
-    unsettled: dict[int, Incident] = {}  # those that are held, healing or parked
-    plans: PackedList[Plan] = field(default_factory=lambda: PackedList(Plan))
 
-    def __post_init__(self) -> None:
-        """A snapshot gives copies of those that are held twice."""
-        for number, incident in self.unsettled.items():
-            self.incidents[number - 1] = incident
+class Casebook:
+    def __init__(self) -> None:
+        self.incidents: PackedList[Incident] = PackedList()
+        self.unsettled: dict[int, Incident] = {}  # those that are held, healing or parked
+        self.plans: PackedList[Plan] = PackedList()
 
     def held(self) -> list[Incident]:
         return [incident for incident in self.unsettled.values() if incident.status == "held"]
@@ -40,19 +35,13 @@ class Casebook(Struct, eq=False):
             held=record.held,
             would_plan=record.would_plan,
             spent_s=record.spent_s,
-            early=any(each.early and each.hosts for each in record.verdict.findings),
         )
         self.incidents.append(incident)
         self.unsettled[incident.number] = incident
 
-    def lasted(self, numbers: Iterable[int]) -> None:
-        for number in numbers:
-            self.incidents[number - 1].early = False
-
     def answer(self, plan: Plan, replicas_on: Callable[[Iterable[str]], set[int]]) -> None:
         """`replicas_on` goes by the places that hosts had before the plan."""
         self.plans.append(plan)
-        self.lasted(plan.incidents)
         for number in plan.incidents:
             incident = self.incidents[number - 1]
             incident.plan, incident.epoch, incident.status = plan, plan.epoch, "healing"
@@ -65,7 +54,6 @@ class Casebook(Struct, eq=False):
         before = incident.closing
         if before is None or (before.how, closing.how) == ("replaced", "confirmed"):
             incident.closing = closing
-        incident.early &= closing.how in ("resumed", "replaced") and not closing.aside
         if incident.status == "held":
             incident.status = "dismissed" if closing.how == "resumed" else "recorded"
         return incident
@@ -82,7 +70,7 @@ class Casebook(Struct, eq=False):
         """An incident has recovered once every replica of its plan has trained again."""
         for incident in list(self.unsettled.values()):
             if incident.plan and incident.status in ("healing", "parked"):
-                waiting = replicas.unproven.intersection(incident.plan.replicas) - replicas.retired
+                waiting = replicas.unproven.intersection(incident.plan.replicas)
                 failed = (each.rank for each in incident.failures())
                 incident.trained |= {r for r in failed if topology.replica(r) not in waiting}
                 if not waiting:
@@ -100,4 +88,4 @@ class Casebook(Struct, eq=False):
 
 def _lags(incident: Incident, from_slot: int) -> bool:
     findings = incident.verdict.findings
-    return incident.slot >= from_slot and any(f.trouble in TRAINS_ON for f in findings)
+    return incident.slot >= from_slot and any(f.trouble in _LAGGING for f in findings)

@@ -7,8 +7,6 @@
 | Is of a host that the job does not list, or no job runs | A quarantine, so that it is drained |
 | Is the same, but under observe-only | A reason that keeps its host out, and drains nothing |
 | Is of a link, and came as another host's GPU died | An *echo*, which counts for nothing |
-| May be a copy of a released one, and no job runs | A suspicion, until a diagnosis passes |
-| Is of a GPU, with a code that is not known | A diagnosis, once its host is idle |
 
 Every other fatal record gets a verdict, whose closing sets the host aside.
 """
@@ -28,9 +26,6 @@ from firstfault.recovery.state import JobState
 MAX_QUOTED_CHARS = 300
 ECHO_NS = 2 * 10**9  # by two hosts' clocks. If they are further apart, both hosts are convicted
 MAX_ROOTS = 64
-MAX_IN_DOUBT = 256  # an unknown code that more hosts log comes of a new driver
-REPEATED = "a fatal line with no date was posted again, and may be of a second fault"
-UNKNOWN = "a GPU logged an error that is not known to be harmless"
 
 _OF_A_DEAD_GPU = ("gpu_off_bus", "gsp_", "ecc_uncorrectable", "ecc_uncontained")
 
@@ -42,26 +37,20 @@ class FatalRecords:
         self._convicting: dict[str, Event] = {}
         self._noting: dict[str, Event] = {}
         self._of_links: dict[str, Event] = {}
-        self._repeated: dict[str, Event] = {}
-        self._unknown: dict[str, Event] = {}
         self._roots: deque[Event] = deque(maxlen=MAX_ROOTS)  # the latest of dead GPUs
         self._linked_at_s = -inf  # when a link's error was last news
 
     def add(self, event: Event, now_s: float) -> None:
-        if event.is_repeated_record:
-            _keep_latest(self._repeated, event)
         if event.is_link_record:
             _keep_latest(self._of_links, event)
             self._linked_at_s = now_s
             if (noted := self._noting.get(event.host)) and _notes_a_link(noted):
                 del self._noting[event.host]
-        elif event.shows_a_fault:
+        elif event.is_fatal_record:
             _keep_latest(self._convicting, event)
             # Only an agent's record, which has a snapshot, is stamped as it happens.
             if event.snapshot and event.kind.startswith(_OF_A_DEAD_GPU):
                 self._roots.append(event)
-        elif event.is_unknown_gpu_error and len(self._unknown) < MAX_IN_DOUBT:
-            _keep_latest(self._unknown, event)
         elif event.snapshot and event.snapshot.noted:
             known = self._noting.get(event.host)
             if _notes_a_link(event) and not (known and _link_ns(known) == _link_ns(event)):
@@ -69,11 +58,11 @@ class FatalRecords:
             _keep_latest(self._noting, event)
 
     def forget_after(self, slot: int) -> None:
-        for events in (self._convicting, self._noting, self._of_links, self._repeated):
+        for events in (self._convicting, self._noting, self._of_links):
             for host in [host for host, event in events.items() if event.slot > slot]:
                 del events[host]
 
-    def next_record(self, now: Now) -> records.SetAside | records.QueueDiagnosis | None:
+    def next_record(self, now: Now) -> records.SetAside | None:
         """It goes before any verdict, which might clear the host's other reasons and place it."""
         state, standings = self._state, self._state.standings
         self._convicting = {h: e for h, e in self._convicting.items() if self._is_news(e)}
@@ -86,10 +75,6 @@ class FatalRecords:
         self._of_links = {h: e for h, e in self._of_links.items() if self._is_news(e)}
         if echoes := self._echoes():
             return echoes
-        self._repeated = {h: e for h, e in self._repeated.items() if self._is_news(e)}
-        known = (host for host, event in self._repeated.items() if event.slot <= state.slot)
-        if repeated := tuple(filter(self._gets_no_verdict, known)):
-            return records.QueueDiagnosis(repeated, REPEATED, fenced=True)
         of_links = self._of_links if self._links_have_settled(now.mono_s) else {}
         fatal = {
             host: _words(host, event)
@@ -112,7 +97,7 @@ class FatalRecords:
             closings=tuple({each.incident: each for each in closings if each}.values()),
         )
 
-    def next_note(self, now_s: float) -> records.SetAside | records.QueueDiagnosis | None:
+    def next_note(self, now_s: float) -> records.SetAside | None:
         """Call it after `next_record`. No verdict waits for this."""
         noted = {
             host: _words(host, event.snapshot.noted)
@@ -120,18 +105,7 @@ class FatalRecords:
             if event.slot <= self._state.slot and event.snapshot and event.snapshot.noted
             if self._links_have_settled(now_s) or not _notes_a_link(event)
         }
-        return records.SetAside(noted=noted) if noted else self._doubts()
-
-    def _doubts(self) -> records.QueueDiagnosis | None:
-        """A sound host may log such an error too, so it keeps its place, or stays in the pool."""
-        state, hosts = self._state, self._state.hosts
-        self._unknown = {
-            host: event
-            for host, event in self._unknown.items()
-            if host in state.known and host not in state.aside and not hosts.diagnoses.wanted(host)
-            if event.slot >= hosts.passed.get(host, 0) and len(hosts.diagnoses.queue) < MAX_IN_DOUBT
-        }
-        return records.QueueDiagnosis(tuple(self._unknown), UNKNOWN) if self._unknown else None
+        return records.SetAside(noted=noted) if noted else None
 
     def _echoes(self) -> records.SetAside | None:
         found = [

@@ -6,7 +6,7 @@
 | Has a host that says why it starts no rank | At once, with or without a spare |
 | Was never started, for want of an agent | After `join_timeout_s`, if there is a spare |
 | Has a host that is unheard | At its deadline, if there is a spare |
-| Is only slow | After `slow_limit_s`, if there is a spare |
+| Is only slow | After `SLOW_HEALING` deadlines, if there is a spare |
 
 A rank that exits on a network error is a victim, and may get no verdict. It will never heal, so it
 needs neither a deadline nor a spare to be worth starting again. `retries` limits the tries.
@@ -15,7 +15,6 @@ needs neither a deadline nor a spare to be worth starting again. `retries` limit
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 
-from firstfault.job.spec import Timing
 from firstfault.observe.roster import Roster
 from firstfault.observe.supply import Supply
 from firstfault.records import Plan
@@ -26,15 +25,6 @@ from firstfault.recovery.sit_out.core import UNSTARTED
 from firstfault.recovery.state import JobState
 
 SLOW_HEALING = 3  # a replica whose hosts are all in touch gets this many deadlines
-
-
-def deadline_s(timing: Timing) -> float:
-    return 2 * (timing.resync_s + timing.stall_limit_s)
-
-
-def slow_limit_s(timing: Timing) -> float:
-    """It outlasts the start-up time-out, so that a slow start ends and a hung one is named."""
-    return max(SLOW_HEALING * deadline_s(timing), timing.start_up_s + deadline_s(timing))
 
 
 @dataclass
@@ -68,8 +58,6 @@ class StalledHealing:
             self._attempts[replica] = attempt
 
     def plan(self, suspected: Collection[str], supply: Supply, now_s: float) -> Plan | None:
-        if set() < self._state.replicas.holders <= {*supply.dead}:
-            return None  # nobody is left to heal from, and a full restart is waiting its turn
         retries = (self._retry(replica, suspected, supply, now_s) for replica in self._attempts)
         return next((each for each in retries if isinstance(each, Plan)), None)
 
@@ -91,9 +79,7 @@ class StalledHealing:
         unfit = self._movable(host for host in unstarted if host in supply.unfit)
         if unfit and replica not in self._state.replicas.sitting and not may_get_a_verdict:
             return Planner(self._state, supply, {}).for_stalled_healing(replica, unfit)
-        stuck = self._stuck_hosts(replica, healing_s, now_s)
-        if stuck and may_get_a_verdict:
-            stuck = self._past_naming(replica, [h for h in stuck if h in suspected], now_s)
+        stuck = [] if may_get_a_verdict else self._stuck_hosts(replica, healing_s, now_s)
         if (stuck := stuck or self._never_started(replica, now_s)) and supply.spares:
             return Planner(self._state, supply, {}).for_stalled_healing(replica, stuck)
         return None
@@ -112,17 +98,10 @@ class StalledHealing:
         is_waited_on = replica in self._state.replicas.sitting
         return (is_suspected or is_waited_on) and healing_s < patience_s
 
-    def _past_naming(self, replica: int, suspects: list[str], now_s: float) -> list[str]:
-        """Those that no rule has named in a whole deadline of silence, which none then will."""
-        held = (x.verdict for x in self._state.held() if x.verdict.hosts or x.verdict.ranks)
-        if any(replica in self._state.replicas_of(verdict) for verdict in held):
-            return []
-        unheard_s = self._roster.agreed_unheard_s(suspects, now_s)
-        return [host for host in suspects if unheard_s.get(host, 0.0) >= self._deadline_s]
-
     @property
     def _deadline_s(self) -> float:
-        return deadline_s(self._state.job.timing)
+        timing = self._state.job.timing
+        return 2 * (timing.resync_s + timing.stall_limit_s)
 
     def _phases(self, replica: int) -> dict[str, str]:
         return phases_of(replica, self._state, self._roster)
@@ -134,7 +113,7 @@ class StalledHealing:
             return []
         late = self._movable(h for h, phase in self._phases(replica).items() if phase != "ready")
         lost = [host for host in late if self._roster.silent_s(host, now_s) >= deadline_s]
-        return lost or (late if healing_s >= slow_limit_s(state.job.timing) else [])
+        return lost or (late if healing_s >= SLOW_HEALING * deadline_s else [])
 
     def _never_started(self, replica: int, now_s: float) -> list[str]:
         """No verdict names a host that is up and runs nothing."""

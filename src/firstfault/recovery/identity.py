@@ -2,41 +2,31 @@
 
 import zlib
 
-from msgspec import Struct, field
-
 from firstfault.job.ledgers import renewed
 from firstfault.wire.messages import Heartbeat
 
 MARK_BYTES = 4
-MARKS_KEPT = 1 << 16
 
 
-class Identity(Struct, eq=False):
-    slot: int = 0  # records applied
-    ledger: int = 0  # when its first entry was proposed, or it started anew
-    last_wall_ns: int = 0  # of the latest record
-    renewals: dict[int, int] = {}  # each later identity -> `slot` when it was taken
-    # For each of the latest values of `slot`.
-    _marks: bytearray = field(default_factory=lambda: bytearray(MARK_BYTES))
+class Identity:
+    def __init__(self) -> None:
+        self.slot = 0  # records applied
+        self.ledger = 0  # when its first entry was proposed, or it started anew
+        self.renewals: dict[int, int] = {}  # each later identity -> `slot` when it was taken
+        self._marks = bytearray(MARK_BYTES)  # for each value that `slot` has had
 
     def mark(self, slot: int) -> int:
-        """A checksum of when the record before that slot was proposed; 0 if that is not known."""
-        end = len(self._marks) - MARK_BYTES * (self.slot - slot)
-        return int.from_bytes(self._marks[end - MARK_BYTES : end], "big") if end > 0 else 0
+        """A checksum of when the record before that slot was proposed; 0 if there is none."""
+        return int.from_bytes(self._marks[MARK_BYTES * slot : MARK_BYTES * (slot + 1)], "big")
 
     def contradicts(self, beat: Heartbeat) -> bool:
         """Whether its agent was told of a record in whose slot this ledger holds another."""
         is_comparable = beat.ledger == self.ledger and beat.mark and beat.slot <= self.slot
-        return bool(is_comparable) and self.mark(beat.slot) not in (0, beat.mark)
-
-    def skip_to(self, slot: int) -> None:
-        """In place of records that have been compacted away."""
-        self.slot, self._marks = slot, bytearray(MARK_BYTES)
+        return bool(is_comparable) and beat.mark != self.mark(beat.slot)
 
     def _count(self, wall_ns: int) -> None:
-        self.slot, self.last_wall_ns = self.slot + 1, wall_ns
+        self.slot += 1
         self._marks += zlib.crc32(b"%d" % wall_ns).to_bytes(MARK_BYTES, "big")
-        del self._marks[: -MARK_BYTES * MARKS_KEPT]
         self.ledger = self.ledger or wall_ns
 
     def _renew(self, wall_ns: int) -> None:

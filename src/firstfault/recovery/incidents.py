@@ -1,7 +1,6 @@
 """What to record about trouble: a verdict and its plan, how it closed, or something gentler."""
 
 import dataclasses
-from collections.abc import Container
 
 from msgspec.structs import replace
 
@@ -27,7 +26,7 @@ from firstfault.recovery.state import JobState
 from firstfault.recovery.supplies import Supplies
 
 MAX_PRECEDENTS = 64  # recent incidents that are searched for the same failure
-_EARLY = "it may yet resume, so no plan comes until the rules find the same past the stall limit"
+_EARLY = "it may yet resume, so no plan comes before the stall limit"
 _PAUSED = Hold("plans are paused", "run `firstfault resume`")
 
 
@@ -42,11 +41,9 @@ class _Agenda:
 
 
 class Incidents:
-    def __init__(
-        self, state: JobState, roster: Roster, supplies: Supplies, unread: Container[str]
-    ) -> None:
+    def __init__(self, state: JobState, roster: Roster, supplies: Supplies) -> None:
         self._state, self._roster, self._supplies = state, roster, supplies
-        self._holds = Holds(state, roster, unread)
+        self._holds = Holds(state, roster)
         self._rescues = Rescues(state, roster)
         self._regrouped_at_step: int | None = None
         self._shared: set[str] = set()  # signatures
@@ -74,7 +71,6 @@ class Incidents:
                 early=self._holds.is_early(incident.number, incident.verdict),
                 trouble=each.trouble,
                 ranks=each.ranks if each.hosts and each.rule == "hang" else (),
-                failure=each.failure,
                 among=() if each.hosts else each.leads or self._hosts_of(each.ranks),
             )
             for incident in self._state.held()
@@ -133,7 +129,7 @@ class Incidents:
         self._holds.look(case, now.mono_s)
         if case and (verdict := conclude(case)):
             return self._closing_the_narrowed(self._rule(case, verdict, now))
-        return self._settle_held(case, now) or self._holds.lasted(now.mono_s)
+        return self._settle_held(case, now)
 
     def _rule(self, case: Case, verdict: Verdict, now: Now) -> Record:
         state, number = self._state, len(self._state.incidents) + 1
@@ -180,9 +176,6 @@ class Incidents:
             return None
         if closing := self._holds.closing(now.mono_s):
             return closing
-        if all(self._holds.is_early(each.number, each.verdict) for each in held):
-            self.waiting_for = held[-1].held
-            return None
         agenda = self._agenda({}, case, now)
         if rescue := self._rescue(agenda, now):
             self.waiting_for = _is_saving(rescue)
@@ -203,7 +196,7 @@ class Incidents:
 
     def _rescue(self, agenda: _Agenda, now: Now, *new: Verdict) -> records.Rescue | None:
         held = (each for each in self._state.held() if agenda.waits.get(each.number) != _EARLY)
-        verdicts = [*(self._holds.outstanding(each, now.mono_s) for each in held), *new]
+        verdicts = [*(each.verdict for each in held), *new]
         if not verdicts:
             return None
         return self._rescues.wanted(verdicts, agenda.plan, agenda.supply, now.mono_s)

@@ -20,27 +20,27 @@ says of a host only with steps that came after that record, and names only a hos
 import dataclasses
 from collections import deque
 from collections.abc import Iterator
-from functools import partial
 from itertools import chain
 from math import inf
 from statistics import median
 
 from firstfault import records
+from firstfault.attribution import bundle as bundles
+from firstfault.attribution.rules import attribute
 from firstfault.attribution.slow import MAX_UPSETS, NAMED_RATIO, slowdown
 from firstfault.attribution.verdict import Verdict
 from firstfault.effects import Now
-from firstfault.evidence.laggards import LaggingHost, Losses, Sample, Slowness, Upsets
+from firstfault.evidence.laggards import Laggard, Losses, Sample, Slowness, Upsets
 from firstfault.incident import Incident
-from firstfault.job.worlds import Worlds
 from firstfault.observe.lossy_links import REMEMBERED_S, LossyLinks
 from firstfault.observe.observed import SlowHost
 from firstfault.observe.roster import Roster
 from firstfault.observe.speeds import Speeds, Timed
 from firstfault.records import Entry, Plan, Record
+from firstfault.recovery.planner import Planner
 from firstfault.recovery.sit_out.core import UNFORMED
 from firstfault.recovery.state import JobState
 from firstfault.recovery.supplies import Supplies
-from firstfault.recovery.swaps import ruling, swap
 from firstfault.wire.messages import Duty
 
 ROUND_EVERY_S = 1.5  # at most; of quicker steps, only some are looked at
@@ -49,13 +49,16 @@ BLOCK_HOSTS, MIN_BLOCK_REPLICAS = 1024, 64
 STEPS_UNTIMED = 2  # after a replica has healed, since it runs no passes in the step that it joins
 BEATS_TO_HEAR_ALL = 1.5
 UPSETS_WITHIN_NS = 6 * 3600 * 10**9
+# A slow host is taken to stay so for this long, and for as long again as it has been named.
+HORIZON_S = 600.0
 MAX_NAMED = 16  # more slow hosts than this have one cause, and get only notes
+REJOIN_STEPS = 2  # that a restarted replica misses, beyond its resync
 MIN_NAMED_SHARE = 0.02  # of a step; a smaller excess of computing is the timer's own noise
 LOST_ITS_PLACE = "it left the job for another reason"
 
 
 @dataclasses.dataclass
-class Upset:
+class _Upset:
     slot: int
     record: records.SitOut
     wall_ns: int
@@ -71,7 +74,7 @@ class Laggards:
         self._next: tuple[int, float] | None = None  # a later step, and when it was first seen
         self._blocks: deque[tuple[range, int]] = deque()  # yet to be timed, each with its step
         self._timed_from: dict[int, int] = {}  # a step, by replica
-        self.upsets: dict[str, deque[Upset]] = {}
+        self.upsets: dict[str, deque[_Upset]] = {}
 
     @property
     def slow(self) -> tuple[SlowHost, ...]:
@@ -79,7 +82,7 @@ class Laggards:
         hosts = (SlowHost(seen.host, *each, seen.delay_s) for seen, each in found if each)
         return tuple(sorted(hosts, key=lambda host: (-host.delay_s, -host.ratio)))
 
-    def restore(self, upsets: dict[str, deque[Upset]]) -> None:
+    def restore(self, upsets: dict[str, deque[_Upset]]) -> None:
         self.upsets = upsets
 
     def apply(self, entry: Entry) -> None:
@@ -93,14 +96,14 @@ class Laggards:
         if isinstance(record, records.SitOut) and record.upset:
             upsets = self.upsets.setdefault(record.upset, deque(maxlen=MAX_UPSETS + 1))
             if not upsets or _is_another(record, upsets[-1]):
-                upsets.append(Upset(state.slot - 1, record, entry.wall_ns))
+                upsets.append(_Upset(state.slot - 1, record, entry.wall_ns))
         elif isinstance(record, records.Healed):
             joined = (replica for replica in record.replicas if state.replicas.since(replica))
             self._timed_from.update(dict.fromkeys(joined, self._roster.step + STEPS_UNTIMED + 1))
             for upset in (each[-1] for each in self.upsets.values() if not each[-1].out_ns):
                 if upset.record.replicas[0] in record.replicas:
                     upset.out_ns = entry.wall_ns - upset.wall_ns
-        elif isinstance(record, records.Release) and not (record.incident or record.eviction):
+        elif isinstance(record, records.Release) and record.incident is None:
             self.upsets = {h: each for h, each in self.upsets.items() if h not in record.hosts}
         elif isinstance(record, records.Begin):
             self._speeds, self._round, self._timed_from = Speeds(), (0, -inf), {}
@@ -145,7 +148,7 @@ class Laggards:
         if not state.running or state.view.stopping:
             return None
         slow = self._speeds.slow if len(self._speeds.slow) <= MAX_NAMED else {}
-        found: dict[str, LaggingHost] = {
+        found: dict[str, Laggard] = {
             **{host: seen for host, seen in slow.items() if self._counts(seen, now)},
             **{seen.host: seen for seen in self._flaky(now)},
             **{seen.host: seen for seen in self._links.seen(now.mono_s)},
@@ -160,7 +163,7 @@ class Laggards:
         )
         return next(filter(None, due), None)
 
-    def _follow_up(self, incident: Incident, seen: LaggingHost | None, now: Now) -> Record | None:
+    def _follow_up(self, incident: Incident, seen: Laggard | None, now: Now) -> Record | None:
         state, (host,) = self._state, incident.verdict.hosts
         if host not in state.places:
             return records.Close((records.Closing(incident.number, "replaced", LOST_ITS_PLACE),))
@@ -191,7 +194,7 @@ class Laggards:
         work = max((each.work_ratio for each in self._swapped_at(seen.host)), default=0.0)
         return (found := slowdown(seen)) is not None and found.ratio < NAMED_RATIO * work
 
-    def _name(self, seen: LaggingHost, now: Now) -> Record | None:
+    def _name(self, seen: Laggard, now: Now) -> Record | None:
         if isinstance(seen, Upsets | Losses):
             return self._rule(seen, now)
         if not _is_worth_naming(seen) or (found := slowdown(seen)) is None:
@@ -203,30 +206,66 @@ class Laggards:
             earlier.verdict.hosts, automatic=True, incident=earlier.number, work_ratio=found.ratio
         )
 
-    def _rule(self, seen: LaggingHost, now: Now) -> Record | None:
-        return ruling(self._state, seen, partial(self._plan, seen=seen, now=now))
+    def _rule(self, seen: Laggard, now: Now) -> Record | None:
+        state = self._state
+        bundle = bundles.Bundle(
+            job=state.job,
+            views=(state.view,),
+            events=(),
+            laggard=seen,
+        )
+        if (verdict := attribute(bundle)) is None:
+            return None
+        plan = self._plan(len(state.incidents) + 1, verdict, seen, now)
+        if state.job.policy.observe_only:
+            return records.Ruling(verdict, bundles.encode(bundle), would_plan=plan)
+        return records.Ruling(verdict, bundles.encode(bundle), plan)
 
-    def _plan(self, number: int, verdict: Verdict, seen: LaggingHost, now: Now) -> Plan | None:
+    def _plan(self, number: int, verdict: Verdict, seen: Laggard, now: Now) -> Plan | None:
+        """One that only swaps, and that costs less than keeping the host."""
+        state, timing = self._state, self._roster.timing
+        if state.paused:
+            return None
+        # The job is no quicker until all of the slow hosts have gone.
         going = {seen.host} | (self._very_slow() if seen.host in self._speeds.slow else set())
-        step_s = self._roster.motion.step_s(self._roster.timing)
-        return swap(
-            self._state, self._supplies.at(now), number, verdict,
-            going=going, lost_share=_lost_share(seen, step_s), step_s=step_s,
-        )  # fmt: skip
+        supply = dataclasses.replace(self._supplies.at(now), suspected=going)
+        if len(supply.spares) < len(going):
+            return None
+        plan = Planner(state, supply, {number: verdict}).for_failure()
+        if not isinstance(plan, Plan) or plan.scope == "full" or plan.parked:
+            return None
+        if state.places[seen.host] not in plan.moves:
+            return None
+        step_s = self._roster.motion.step_s(timing)
+        swap_s = len(going) * len(plan.replicas) * (timing.resync_s + REJOIN_STEPS * step_s)
+        earlier = state.incidents[number - 1 : number]
+        named_s = (now.wall_ns - earlier[0].wall_ns) / 1e9 if earlier else 0.0
+        return plan if swap_s < self._keeping_s(seen, step_s, HORIZON_S + named_s) else None
 
     def _very_slow(self) -> set[str]:
         slow = (seen for seen in self._speeds.slow.values() if not self._is_its_work(seen))
         return {seen.host for seen in slow if _is_worth_naming(seen)}
 
+    def _keeping_s(self, seen: Laggard, step_s: float, horizon_s: float) -> float:
+        """In seconds of one replica's training, like the cost of a swap."""
+        if isinstance(
+            seen, Upsets | Losses
+        ):  # as many more are to be expected, and each one a risk
+            return inf
+        if seen.of_passes:  # it will train no more
+            return inf
+        members = len(self._state.view.members(self._state.job))
+        return members * horizon_s * seen.delay_s / max(step_s, seen.samples[-1].own_s)
+
     def _times(self, replicas: range, step: int) -> Iterator[Timed]:
         state, topology = self._state, self._state.topology
-        out, shard = state.replicas.unproven, Worlds(state.job).topology.shard  # experts differ
+        out = state.replicas.unproven
         for replica in (replica for replica in replicas if replica not in out):
             first = max(step, self._timed_from.get(replica, 0))
             for place in topology.places_of(replica):
                 host, duty = self._duty(replica, place)
                 if duty and duty.computed_s > 0 and duty.step >= first:
-                    yield Timed(host, replica, shard(duty.first_rank), duty.computed_s)
+                    yield Timed(host, replica, topology.shard(duty.first_rank), duty.computed_s)
 
     def _crawling(self) -> Iterator[Slowness]:
         state, topology = self._state, self._state.topology
@@ -287,14 +326,7 @@ class Laggards:
         )
 
 
-def _lost_share(seen: LaggingHost, step_s: float) -> float:
-    """Each further upset is a risk, and a host that sits out for slowness will train no more."""
-    if isinstance(seen, Upsets | Losses) or seen.of_passes:
-        return inf
-    return seen.delay_s / max(step_s, seen.samples[-1].own_s)
-
-
-def _is_another(record: records.SitOut, last: Upset) -> bool:
+def _is_another(record: records.SitOut, last: _Upset) -> bool:
     """It may be the same one, in another of its replicas or in one more try to form a group.
 
     A link that loses packets can drop a replica again before it has trained.
@@ -315,5 +347,4 @@ def _is_worth_naming(seen: Slowness) -> bool:
 
 
 def _longest_pass_s(duty: Duty) -> float:
-    """What is usual includes waits, and the longest spell may have been a pause."""
-    return max([min(duty.usual_s, duty.pass_s or inf), *(lull.lasted_s for lull in duty.lulls)])
+    return max([duty.usual_s, *(lull.lasted_s for lull in duty.lulls)])

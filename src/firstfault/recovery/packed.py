@@ -7,13 +7,11 @@ index is unpacked and stays so until the next `pack`, and may be changed. Iterat
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import accumulate, pairwise
-from types import GenericAlias
 from typing import Any, Generic, NamedTuple, Protocol, TypeVar, cast, overload
 
 import zstandard
-from msgspec import Struct
 
-from firstfault.recovery import snapshots
+from firstfault.recovery import pickles
 
 _T = TypeVar("_T")
 
@@ -30,20 +28,9 @@ class PageStore(Protocol):
     def get(self, filed: Filed) -> bytes: ...
 
 
-class _Saved(Struct, Generic[_T]):
-    page_items: int
-    latest: int
-    count: int
-    left_unpacked: int
-    block: bytearray
-    sizes: list[int]
-    unpacked: dict[int, _T]
-
-
 class PackedList(Sequence[_T], Generic[_T]):
-    def __init__(self, kind: type[_T], page_items: int = 16, latest: int = 64) -> None:
+    def __init__(self, page_items: int = 16, latest: int = 64) -> None:
         """The `latest` items are never packed."""
-        self._kind = cast(type[list[_T]], GenericAlias(list, (kind,)))  # of a page
         self._page_items, self._latest, self._count = page_items, latest, 0
         self._pages: list[bytes | Filed] = []
         self._store: PageStore | None = None
@@ -78,24 +65,18 @@ class PackedList(Sequence[_T], Generic[_T]):
     def __eq__(self, other: object) -> bool:
         return isinstance(other, Sequence) and list(self) == list(other)
 
-    def to_snapshot(self) -> bytes:
+    def __getstate__(self) -> dict[str, object]:
         """The pages go as one block, since the allocator gives only large ones back."""
         block, sizes = bytearray(), []
         for number in range(len(self._pages)):
             block += (page := self._page(number))
             sizes.append(len(page))
-        shape = self._page_items, self._latest, self._count, self._left_unpacked
-        return snapshots.dump(_Saved(*shape, block, sizes, self._unpacked))
+        return vars(self) | {"_pages": (block, sizes), "_store": None, "_last_read": (b"", [])}
 
-    @classmethod
-    def from_snapshot(cls, data: bytes, kind: Any) -> "PackedList[Any]":
-        saved = snapshots.load(data, _Saved[kind])
-        packed = cls(kind, saved.page_items, saved.latest)
-        bounds = pairwise(accumulate(saved.sizes, initial=0))
-        packed._pages = [bytes(saved.block[start:end]) for start, end in bounds]
-        packed._count, packed._unpacked = saved.count, saved.unpacked
-        packed._left_unpacked = saved.left_unpacked
-        return packed
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        block, sizes = state["_pages"]
+        bounds = pairwise(accumulate(sizes, initial=0))
+        vars(self).update(state, _pages=[bytes(block[start:end]) for start, end in bounds])
 
     def keep_pages_in(self, store: PageStore) -> None:
         pages = list(map(self._page, range(len(self._pages))))
@@ -128,7 +109,7 @@ class PackedList(Sequence[_T], Generic[_T]):
         for page in sorted({at // size for at in old}.union(range(len(self._pages), pages))):
             items = list(self._read(range(page * size, (page + 1) * size)))
             # A copy, since the library's own holds on to as much memory as its input took.
-            packed = bytes(memoryview(zstandard.compress(snapshots.dump(items))))
+            packed = bytes(memoryview(zstandard.compress(pickles.dump(items))))
             # A page that was only read is not stored again.
             if page == len(self._pages) or packed != self._page(page):
                 self._pages[page : page + 1] = [(self._store and self._store.put(packed)) or packed]
@@ -148,7 +129,7 @@ class PackedList(Sequence[_T], Generic[_T]):
                 number, offset = divmod(index, self._page_items)
                 page, (last, items) = self._pages[number], self._last_read
                 if page is not last:
-                    items = snapshots.load(zstandard.decompress(self._bytes_of(page)), self._kind)
+                    items = pickles.load(zstandard.decompress(self._bytes_of(page)))
                     self._last_read = page, items
                 item = items[offset]
             yield item

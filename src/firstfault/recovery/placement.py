@@ -2,13 +2,10 @@
 
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
-from itertools import filterfalse
 
 from firstfault.job.spec import Job
-from firstfault.job.switches import fabric_of
 from firstfault.job.topology import Topology
-from firstfault.job.view import Checkpoint, Preparation
-from firstfault.pool.nearness import choose
+from firstfault.job.view import Checkpoint
 from firstfault.records import Begin
 from firstfault.recovery.retries import Hold
 
@@ -20,10 +17,8 @@ class Placement:
     barred: Collection[str]  # hosts that may not keep a place
     spares: list[str]  # best first
     immovable: Collection[str] = ()  # hosts that may keep a place, and take no other
-    tiers: Mapping[str, int] = field(default_factory=dict)  # as in `Supply`
     moves: dict[int, str] = field(default_factory=dict)
     parked: set[int] = field(default_factory=set)
-    adopted: set[int] = field(default_factory=set)
 
     def holder(self, place: int) -> str:
         return self.moves.get(place, self.holders[place])
@@ -34,17 +29,9 @@ class Placement:
 
     def move(self, places: Iterable[int]) -> None:
         """Hands these places to spares, as far as the spares go."""
-        self._give([place for place in places if place not in self.moves])
-
-    def adopt(self, prepared: Preparation, leaving: int) -> None:
-        """Makes its moves, if that leaves a spare for every other gap, and so many more."""
-        taken = set(prepared.moves.values())
-        rest = [spare for spare in self.spares if spare not in taken]
-        gaps = [p for p in self.holders if p not in prepared.moves and self._is_a_gap(p)]
-        if taken.issubset(self.spares) and len(gaps) + leaving <= len(rest):
-            self.moves.update(prepared.moves)
-            self.adopted.update(prepared.replicas)
-            self.spares = rest
+        for place in places:
+            if self.spares and place not in self.moves:
+                self.moves[place] = self.spares.pop(0)
 
     def fill(self, replicas: Iterable[int], *, at_least: int = 0) -> None:
         """Replaces every barred holder, and parks the replicas that the spares do not cover.
@@ -60,39 +47,18 @@ class Placement:
                 self._dissolve(blocks.pop())
             gaps = self._gaps(block)
             if len(gaps) <= len(self.spares):
-                self._give(gaps)
+                self.moves.update({place: self.spares.pop(0) for place in gaps})
                 running += len(block)
             else:
                 self.moves.update({place: "" for place in gaps if self.holder(place)})
                 self.parked.update(block)
 
-    def retire(self, replicas: range) -> list[str]:
-        """Parks these, which are the highest, and returns the hosts that serve no lower one."""
-        self.parked.update(replicas)
-        topology = self.topology
-        own = (p for p in places_of(topology, replicas) if min(topology.replicas_at(p)) in replicas)
-        freed = {place: host for place in own if (host := self.holder(place))}
-        self.moves.update(dict.fromkeys(freed, ""))
-        return list(freed.values())
-
-    def _give(self, places: list[int]) -> None:
-        topology, leaving = self.topology, set(places)
-        fellows = places_of(topology, topology.replicas_at(places[0]) if places else ())
-        staying = (p for p in fellows if p in self.holders and p not in leaving)
-        beside = next((self.holder(p) for p in staying if not self._is_a_gap(p)), "")
-        fabric = fabric_of(topology.job.switches)
-        chosen = choose(self.spares, len(places), self.tiers, beside, fabric)
-        self.moves.update(zip(places, chosen, strict=False))
-        self.spares = list(filterfalse(set(chosen).__contains__, self.spares))
-
     def _blocks(self, replicas: Iterable[int]) -> list[tuple[int, ...]]:
         return self.topology.blocks(replicas)
 
     def _gaps(self, block: Sequence[int]) -> list[int]:
-        return list(filter(self._is_a_gap, places_of(self.topology, block)))
-
-    def _is_a_gap(self, place: int) -> bool:
-        return not self.holder(place) or self.holder(place) in self.barred
+        places = places_of(self.topology, block)
+        return [p for p in places if not self.holder(p) or self.holder(p) in self.barred]
 
     def _dissolve(self, block: Sequence[int]) -> None:
         self.parked.update(block)
@@ -109,23 +75,16 @@ def places_of(topology: Topology, replicas: Iterable[int]) -> list[int]:
 
 
 def begin(
-    job: Job,
-    restore: Checkpoint | None,
-    barred: Collection[str],
-    spares: Sequence[str],
-    size: int = 0,
+    job: Job, restore: Checkpoint | None, barred: Collection[str], spares: Sequence[str]
 ) -> Begin | Hold:
     """A job's first placement, without the hosts that may have no place."""
     fit = [host for host in spares if host not in barred]
-    whole, replicas = job.with_replicas(max(size, job.dp)), range(size or job.dp)
-    placement = Placement(Topology(whole), dict(enumerate(whole.hosts)), barred, fit)
-    freed = placement.retire(range(len(replicas), whole.dp))
-    placement.spares += [host for host in freed if host not in barred]
-    placement.fill(replicas, at_least=job.min_replicas)
-    if whole.dp - len(placement.parked) < (job.min_replicas if job.elastic else job.dp):
+    placement = Placement(Topology(job), dict(enumerate(job.hosts)), barred, fit)
+    placement.fill(range(job.dp), at_least=job.min_replicas)
+    if job.dp - len(placement.parked) < (job.min_replicas if job.elastic else job.dp):
         unfit = [host for host in job.hosts if host in barred]
         return Hold(
             f"{len(unfit)} of the job's hosts ({unfit[0]} among them) are set aside, removed, "
             "unhealthy or run other code, and too few spares are ready"
         )
-    return Begin(job, restore, placement.moves, tuple(sorted(placement.parked)), size=size)
+    return Begin(job, restore, placement.moves, tuple(sorted(placement.parked)))

@@ -11,9 +11,6 @@ from msgspec.structs import replace
 
 from firstfault.attribution.verdict import Finding, Trouble, Verdict
 from firstfault.job import hostlist
-from firstfault.job.switches import fabric_of
-from firstfault.job.topology import Topology
-from firstfault.job.view import Checkpoint
 from firstfault.observe.supply import Supply
 from firstfault.pool.standing import cleared_by
 from firstfault.records import ASKED_FOR, Closing, Escalation, Plan, Trigger
@@ -41,7 +38,6 @@ _OF_SOME_REPLICAS: tuple[Trouble, ...] = (
     "split",
 )
 _ERRORS: tuple[Trouble, ...] = ("recurring", "raised")  # with no host, they move nothing
-_OF_THE_NETWORK: tuple[Trouble, ...] = ("absent", "cut", "flaky", "slow_port")  # or of its leaf
 _NONE: frozenset[int] = frozenset()
 _WHY: dict[Escalation, str] = {
     "closure_is_whole_job": "every replica depends on the failed ranks",
@@ -95,34 +91,11 @@ class Planner:
                 return Hold(finding.summary, AFTER_A_FIX)
         return self._restart("stalled_healing" if healing else "failure", reason)
 
-    def for_a_tie(self, staying: Set[str]) -> Plan | Hold | None:
-        """One of two suspect replicas moves, and nothing is held against the hosts that stay."""
-        self._roots -= staying
-        self._barred -= staying - self._state.aside.keys()
-        self._spared |= staying
-        return self.for_failure()
-
     def for_eviction(self, hosts: Collection[str], reason: str) -> Plan | Hold | None:
         self._roots.update(hosts)
         self._barred.update(hosts)
         self._evicted.update(hosts)
         return self._restart("eviction", reason)
-
-    def for_a_successor(self, replicas: Collection[int]) -> dict[int, str] | None:
-        """An unreserved spare for each of their places, if there are enough. This is no plan."""
-        self._barred.update(self._state.successors.reserved)
-        placement = self._placement(replicas)
-        placement.move(placement.holders)
-        return placement.moves if len(placement.moves) == len(placement.holders) else None
-
-    def for_switch(self, hosts: Collection[str], reason: str) -> Plan | None:
-        """An eviction that also admits each successor which is ready. Never a full restart."""
-        plan, how_far = self.for_eviction(hosts, reason), self._supply.prepared
-        if not isinstance(plan, Plan) or not plan.adopted:
-            return None
-        ready = (each for each in self._view.prepared if how_far.get(each.ticket) == "ready")
-        switched = {replica for each in ready for replica in each.replicas}
-        return replace(plan, switched=tuple(filter(switched.__contains__, plan.adopted)))
 
     def for_stalled_healing(self, replica: int, hosts: Collection[str]) -> Plan | Hold | None:
         self._roots.update(hosts)
@@ -175,22 +148,6 @@ class Planner:
             moves={place: host for place, host in placement.moves.items() if place in needed},
         )
 
-    def for_resize(self, size: int) -> Plan | Hold:
-        before = self._state.size
-        self._job = self._job.with_replicas(max(size, self._job.dp))
-        self._topology, replicas = Topology(self._job), range(*sorted((before, size)))
-        placement = self._placement(replicas)
-        if size < before:
-            placement.retire(replicas)
-        elif leaving := self._barred.intersection(placement.hosts()):
-            return Hold(f"{hostlist.brief(leaving)} must first leave the job")
-        else:
-            placement.fill(replicas)
-            if placement.parked or not self._state.replicas.holders:
-                return Hold("too few spares are ready", "add spares or release hosts")
-        reason = f"the number of replicas goes from {before} to {size}"
-        return replace(self._plan(placement, set(replicas), "resize", reason), size=size)
-
     def _restart(
         self, trigger: Trigger, reason: str, dead: Set[int] = _NONE, given_up: Set[int] = _NONE
     ) -> Plan | Hold | None:
@@ -213,7 +170,6 @@ class Planner:
         moving = self._state.replicas_on(self._roots) | set(map(self._topology.replica, stalled))
         hit = moving.union(dead, given_up, self._replicas_that_failed(rootless))
         self._roots.update(holders)
-        self._barred.update(*(each.leads for each in rootless))  # no agent there would start a rank
         replicas = self._restart_set(hit)
         if not replicas:
             return None
@@ -225,7 +181,7 @@ class Planner:
         if worn_out and trigger != "eviction":
             given_up, moving = given_up | worn_out, moving - worn_out
             reason += f"; replica {min(worn_out)} has failed to start {MAX_FAILED_STARTS + 1} times"
-        placement = self._swap(replicas, moving & replicas, trigger)
+        placement = self._swap(replicas, self._topology.closure(moving) & replicas, trigger)
         staying = placement.hosts()
         in_place = (each for each in self._findings if staying.issuperset(each.hosts))
         hopeless = self._replicas_that_failed(futile(self._state, in_place)).union(given_up)
@@ -239,19 +195,11 @@ class Planner:
         return self._state.replicas[replica].healing_retries >= MAX_HEALING_RETRIES
 
     def _swap(self, replicas: set[int], moving: set[int], trigger: Trigger) -> Placement:
-        """Those that are `moving` go to spares whole, if that leaves one for each other suspect.
-
-        Replicas that are only tied to those restart where they are.
-        """
+        """Those that are `moving` go to spares whole, if that leaves one for each other suspect."""
         placement = self._placement(replicas)
         # A host that also serves a healthy replica stays where it is.
-        gone = moving | self._state.replicas.retired
-        own = [p for p in placement.holders if self._topology.replicas_at(p) <= gone]
+        own = [p for p in placement.holders if self._topology.replicas_at(p) <= moving]
         others = {self._state.places.get(host) for host in self._supply.suspected} - {None, *own}
-        for each in self._view.prepared:
-            if each.ticket in self._supply.prepared and replicas.issuperset(each.replicas):
-                placement.adopt(each, leaving=len(others - placement.holders.keys()))
-        own = [place for place in own if place not in placement.moves]
         swaps_whole = self._job.policy.swap == "replica" and trigger != "eviction"
         if swaps_whole and len(own) + len(others) <= len(placement.spares):
             placement.move(own)
@@ -273,7 +221,7 @@ class Planner:
         return {self._topology.replica(each.failure.rank) for each in findings if each.failure}
 
     def _escalation(self, replicas: set[int]) -> Escalation | None:
-        if not self._job.elastic or len(replicas) == self._state.size:
+        if not self._job.elastic or len(replicas) == self._job.dp:
             return "closure_is_whole_job"
         if not self._state.replicas.holders - replicas:
             return "no_live_holder"
@@ -297,9 +245,9 @@ class Planner:
         return {plan.moves.get(place, self._view.holder(self._job, place)) for place in places}
 
     def _restart_all(self, trigger: Trigger, escalation: Escalation, reason: str) -> Plan | Hold:
-        job, size = self._job, self._state.size
-        replicas = set(range(size))
-        needed = job.min_replicas if job.elastic else size
+        job = self._job
+        replicas = set(range(job.dp))
+        needed = job.min_replicas if job.elastic else job.dp
         barred = self._barred
         # An agent that is not heard starts no rank, and every other rank would wait for it.
         for unheard, spared in (
@@ -310,10 +258,10 @@ class Planner:
             self._barred = barred.union(unheard) - spared
             placement = self._placement(replicas)
             placement.fill(replicas, at_least=job.min_replicas)
-            if size - len(placement.parked) >= needed:
+            if job.dp - len(placement.parked) >= needed:
                 break
         self._barred = barred - spared
-        if (running := size - len(placement.parked)) < needed:
+        if (running := job.dp - len(placement.parked)) < needed:
             return Hold(
                 f"a full restart is needed, as {_WHY[escalation]}, but the healthy hosts make "
                 f"only {running} of the {needed} replicas needed",
@@ -339,8 +287,7 @@ class Planner:
         running = [p for p in places if not self._topology.replicas_at(p) <= placement.parked]
         supply, noted = self._supply, self._state.standings.noted
         stuck = self._closings.hosts_waiting("stuck", "absent", "cut")
-        untested = self._state.hosts.diagnoses.in_doubt
-        for doubtful in (self._roots, stuck, supply.unreachable, supply.away, noted, untested):
+        for doubtful in (self._roots, stuck, supply.unreachable, supply.away, noted):
             placement.move(place for place in running if placement.holder(place) in doubtful)
 
     def _placement(self, replicas: Iterable[int]) -> Placement:
@@ -352,17 +299,7 @@ class Planner:
         immovable.update(self._supply.unready, self._supply.unreachable, self._supply.away)
         unfit = self._barred | self._roots | immovable.difference(self._supply.unreachable)
         spares = [host for host in self._supply.spares if host not in unfit]
-        leaf = fabric_of(self._job.switches).leaf
-        troubled = {
-            leaf(h) for f in self._findings if f.trouble in _OF_THE_NETWORK for h in f.hosts
-        }
-        tiers = {h: 2 * self._supply.tiers.get(h, 0) + (leaf(h) in troubled) for h in spares}
-        spares.sort(key=tiers.__getitem__)
-        return Placement(self._topology, holders, self._barred, spares, immovable, tiers)
-
-    @property
-    def _restore(self) -> Checkpoint | None:
-        return self._supply.checkpoint and self._supply.checkpoint.for_a_restart()
+        return Placement(self._topology, holders, self._barred, spares, immovable)
 
     def _ended_writers(self, verdicts: Mapping[int, Verdict]) -> dict[str, int]:
         lineage, known = self._view.lineage, self._supply.checkpoint
@@ -406,11 +343,10 @@ class Planner:
             replicas=tuple(sorted(replicas)),
             parked=tuple(sorted(placement.parked)),
             moves=dict(sorted(placement.moves.items())),
-            restore=self._restore if escalation else None,
+            restore=self._supply.checkpoint if escalation else None,
             or_later=bool(ended),
             ended=ended,
             finished=tuple(sorted(replicas.intersection(self._supply.finished))),
-            adopted=tuple(sorted(placement.adopted - placement.parked)),
             incidents=tuple(answered),
             closings=self._closings.of(answered, self._spared | ((busy | staying) - self._barred)),
         )

@@ -2,16 +2,14 @@
 
     loading ───────────────┐
     starting ──► joining ──┴─► training ──► out ──► returning ──► training
-    parked, stopped, retired    └─► finished
+    parked, stopped             └─► finished
 
-A plan takes a replica from any state to `loading`, `starting`, `parked` or `stopped`, or to
-`joining` if it switches to a successor that is ready. That ranks are ready is no state, since only
-heartbeats tell of it. Nor is having a successor, which changes nothing for the replica itself.
+A plan takes a replica from any state to `loading`, `starting`, `parked` or `stopped`. That its
+ranks are ready is no state, since only heartbeats tell of it. It is what an admission waits for.
 The view's `healing` and `parked`, and every set of replicas below, follow from these states.
 """
 
 from collections.abc import Iterable
-from dataclasses import dataclass
 from enum import StrEnum, auto
 
 from msgspec import Struct
@@ -31,17 +29,14 @@ class State(StrEnum):
     FINISHED = auto()  # every script of its has run to its end. It stays in the view
     PARKED = auto()  # has no processes, for want of a host
     STOPPED = auto()  # has none, until an operator's `resume`
-    RETIRED = auto()  # has none, since a resize has removed it
 
 
 class Move(StrEnum):
     LOAD = auto()  # a job begins, or a plan restarts it whole
     RESTART = auto()
-    SWITCH = auto()  # the plan that restarts it also admits its prepared successor
     PARK = auto()
     STOP = auto()
     RESUME = auto()
-    RETIRE = auto()
     SIT_OUT = auto()
     ADMIT = auto()
     STEP = auto()  # it has trained with the others
@@ -55,11 +50,9 @@ IN_VIEW = (*BEFORE_A_STEP, State.TRAINING)
 MOVES: dict[Move, dict[State, State]] = {
     Move.LOAD: dict.fromkeys(State, State.LOADING),
     Move.RESTART: dict.fromkeys(State, State.STARTING),
-    Move.SWITCH: {State.STARTING: State.JOINING},
     Move.PARK: dict.fromkeys(State, State.PARKED),
     Move.STOP: dict.fromkeys(State, State.STOPPED),
     Move.RESUME: {State.STOPPED: State.PARKED},
-    Move.RETIRE: {State.PARKED: State.RETIRED},
     Move.SIT_OUT: dict.fromkeys(IN_VIEW, State.OUT),
     Move.ADMIT: {State.STARTING: State.JOINING, State.OUT: State.RETURNING},
     Move.STEP: dict.fromkeys(IN_VIEW, State.TRAINING),
@@ -86,20 +79,12 @@ class Replica(Struct):
     vain_joins: int = 0  # admissions in a row that a stop ended before any step
 
 
-@dataclass(init=False, eq=False, repr=False)
 class Replicas:
     """One job's. `view` is the one that a record ends, and the next has the following number."""
 
-    _all: dict[int, Replica]
-
-    def __init__(self, count: int = 0, parked: Iterable[int] = (), size: int = 0) -> None:
+    def __init__(self, count: int = 0, parked: Iterable[int] = ()) -> None:
         self._all = {number: Replica() for number in range(count)}
         self._move(Move.LOAD, self._all.keys() - parked)
-        self._move(Move.RETIRE, range(size or count, count))
-        self._sum_up()
-
-    def __post_init__(self) -> None:
-        """For one that comes from a snapshot."""
         self._sum_up()
 
     def __getitem__(self, number: int) -> Replica:
@@ -150,8 +135,6 @@ class Replicas:
         is_full = plan.scope == "full"
         is_retry, has_failed = plan.trigger == "stalled_healing", plan.trigger == "failure"
         self._depart(plan.replicas, view, step)
-        self._all |= {number: Replica() for number in range(len(self._all), plan.size)}
-        self._all |= {number: Replica(State.RETIRED) for number in self.retired if is_full}
         for number, was in self._move(
             Move.LOAD if is_full else Move.RESTART, plan.replicas
         ).items():
@@ -161,10 +144,8 @@ class Replicas:
                 now.healing_retries = was.healing_retries + 1 if is_retry else 0
                 is_in_vain = (is_retry or has_failed) and not was.has_trained
                 now.failed_starts = was.failed_starts + is_in_vain
-        self._move(Move.SWITCH, plan.switched)
         self._move(Move.PARK, plan.parked)
         self._move(Move.STOP, set(plan.parked).difference(plan.vacant) if plan.stopped else ())
-        self._move(Move.RETIRE, plan.parked if plan.size else ())
         self._sum_up()
 
     def _depart(self, numbers: Iterable[int], view: View, step: int) -> None:
@@ -187,8 +168,7 @@ class Replicas:
         self.has_finishes = any(each.finishes for _, each in everyone)
         self.untrained = frozenset(number for number, each in everyone if not each.has_trained)
         self.stopped = self.that_are(State.STOPPED)
-        self.retired = self.that_are(State.RETIRED)
         self.healing = tuple(sorted(self.that_are(State.STARTING, State.OUT)))
-        self.parked = tuple(sorted(self.that_are(State.PARKED, State.STOPPED, State.RETIRED)))
+        self.parked = tuple(sorted(self.that_are(State.PARKED, State.STOPPED)))
         self.sitting = {number: each.sat_out for number, each in everyone if each.sat_out}
         self.departures = {number: each.departure for number, each in everyone if each.departure}

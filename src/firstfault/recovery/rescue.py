@@ -35,9 +35,8 @@ class Rescues:
         if not (rolls_back or lost.issuperset(state.replicas.holders)):
             return None
         held = (
-            (min(self._step_held(each, now_s) for each in state.topology.world(replica)), replica)
+            (self._step_held(replica, now_s), replica)
             for replica in state.replicas.sitting.keys() - lost
-            if replica == state.topology.world(replica)[-1]
         )
         step, replica = max(held, default=(0, 0))
         gain_s = (step - (checkpoint.step if checkpoint else 0)) * self._roster.motion.step_s(

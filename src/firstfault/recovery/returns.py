@@ -12,7 +12,6 @@ from msgspec.structs import replace
 
 from firstfault import records
 from firstfault.effects import Now, Send
-from firstfault.job.switches import fabric_of
 from firstfault.observe.roster import Roster
 from firstfault.pool.breaker import Breaker
 from firstfault.pool.conductor import Conductor
@@ -20,7 +19,7 @@ from firstfault.pool.standing import is_fenced
 from firstfault.records import Closing, Record
 from firstfault.recovery.sanctions import confirmation
 from firstfault.recovery.state import JobState
-from firstfault.recovery.supplies import Supplies, behind_slow_switches
+from firstfault.recovery.supplies import Supplies
 from firstfault.recovery.witnesses import witnesses
 
 
@@ -49,23 +48,13 @@ def reached(state: JobState, roster: Roster, hosts: Sequence[str], now_s: float)
     return found
 
 
-def carrying(state: JobState, roster: Roster, now_s: float) -> set[str]:
-    """The switches that have hosts which train both under them and elsewhere."""
-    (hosts, they_train), fabric = witnesses(state, roster, now_s), fabric_of(state.job.switches)
-    above = {fabric.above(host) for host in hosts if host in fabric}
-    if not (above and they_train and roster.is_moving(now_s)):
-        return set()
-    return set(frozenset.union(*above) - frozenset.intersection(*above))
-
-
 def next_record(state: JobState, roster: Roster, now: Now) -> Record | None:
     for host in state.aside:
         if (beat := roster.beats.get(host)) and beat.broken:
             why = f"{host} has a fatal record, or failed its health check"
             if closing := confirmation(state, host, why):
                 return records.Close((closing,))
-    slowed = {host for _, hosts in behind_slow_switches(state) for host in hosts}
-    absent = (h for h, why in state.aside.items() if why.standing == "absent" and h not in slowed)
+    absent = (host for host, why in state.aside.items() if why.standing == "absent")
     ready = [host for host in absent if roster.is_ready_spare(host, "", now.mono_s)]
     sound = reached(state, roster, ready, now.mono_s)
     return records.Return(tuple(host for host in ready if host in sound)) if sound else None
@@ -74,8 +63,7 @@ def next_record(state: JobState, roster: Roster, now: Now) -> Record | None:
 class Diagnosing:
     def __init__(self, state: JobState, roster: Roster, supplies: Supplies) -> None:
         self._state = state
-        network = partial(reached, state, roster), partial(carrying, state, roster)
-        self._conductor = Conductor(state, roster, supplies.idle, *network)
+        self._conductor = Conductor(state, roster, supplies.idle, partial(reached, state, roster))
 
     def look(self, now_s: float) -> list[Send]:
         return self._conductor.look(now_s)

@@ -6,29 +6,25 @@
 | Is of a failed process | Gets a strike, and is quarantined at `max_strikes` |
 | Is of a process that got SIGTERM | Stays in service |
 | Says silent, unplugged or rebooted | Is absent until it is heard and reached again |
-| Is of a slow switch | Is absent until that switch is quick again |
 | Claims any other `origin` | Is a suspect until it passes a diagnosis |
 | Is of an error that followed the job | Is cleared, with every host that was named for it |
 
 An absent host or a suspect comes back on probation, and a second origin then quarantines it. An
-origin counts only if it cost a restart, and not if a switch or a path explains it. An ambiguous
-verdict quarantines nobody, however many have named a host: each may have been another's. It counts
-as a first origin only if the host is then named alone before it has trained in its next place.
+origin counts only if it cost a restart, and not if a switch or a path explains it. Of ambiguous
+ones, two count against a host only if it is the one suspect that they share.
 
 Only a confirmed verdict strikes, and not hosts that went away together.
 """
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterator, Mapping
 
 from firstfault.attribution.bundle import HANG
 from firstfault.attribution.verdict import Failure, Finding, Trouble, Verdict, claim_of
 from firstfault.pool.breaker import Breaker
-from firstfault.pool.lifecycle import HostState
 from firstfault.records import Aside, Closing, How
 from firstfault.recovery.state import JobState
 
 _BY_RECORD: tuple[Trouble, ...] = ("broken", "crashed", "terminated", "lost", "raised", "recurring")
-_COME_BACK: tuple[Trouble, ...] = ("absent", "lost", "slow_switch")  # untested, once that is over
 _AWAY: tuple[Trouble, ...] = ("absent", "cut")
 
 
@@ -45,7 +41,7 @@ def is_away(finding: Finding) -> bool:
 def _went_together(finding: Finding, verdict: Verdict) -> bool:
     """Hosts that go away together have a switch or a power feed to blame."""
     is_shared = len(verdict.hosts) > 1 or bool(verdict.switches)
-    return finding.trouble in _COME_BACK and is_shared
+    return finding.trouble in ("absent", "lost") and is_shared
 
 
 def _suspects(host: str, finding: Finding) -> set[str]:
@@ -136,20 +132,19 @@ class Sanctions:
             count, is_news = self.strikes(host) + 1, self._is_news(host, finding.failure)
             is_out = is_news and count >= self._state.job.policy.max_strikes
             return quarantine(host, f"strike {count}: {summary}", number) if is_out else None
-        if counts and _suspects(host, finding) == {host} and self._was_an_origin(host):
+        suspects = _suspects(host, finding)
+        if counts and any(earlier & suspects == {host} for earlier in self._origins(host)):
             return quarantine(host, f"not for the first time, {summary}", number)
-        is_absent = finding.trouble in _COME_BACK and finding.outcome == "attributed"
-        is_absent |= finding.trouble == "slow_switch"
+        is_absent = finding.trouble in ("absent", "lost") and finding.outcome == "attributed"
         return Aside("absent" if is_absent else "suspect", summary, number, True, counts)
 
     def _runs_ranks(self, host: str) -> bool:
         """If so, setting it aside takes a plan, or the job's end."""
         return not self._state.replicas_on([host]).issubset(self._state.view.parked)
 
-    def _was_an_origin(self, host: str) -> bool:
-        """Whether it is on probation for trouble that began there."""
+    def _origins(self, host: str) -> Iterator[set[str]]:
+        """Of each that it is on probation for, the hosts at which that trouble may have begun."""
         state = self._state
-        has_yet_to_train = state.host_state(host) == HostState.RESERVED
         for origin in self._standings.of(host, "origin"):
             if origin.incident is None or origin.wall_ns < self._oldest_ns:
                 continue
@@ -158,9 +153,8 @@ class Sanctions:
             is_anothers = origin.incident in state.hosts.explained or any(
                 self._standings.has(other, "record") for other in suspects
             )
-            if suspects == {host} or (has_yet_to_train and not is_anothers):
-                return True
-        return False
+            if suspects == {host} or not is_anothers:
+                yield suspects
 
     def _is_news(self, host: str, failure: Failure | None) -> bool:
         """A rank that fails again in the same way, where it was, says no more against its host.

@@ -1,20 +1,17 @@
 """The job's state: a fold over the ledger's records, the same on every coordinator.
 
 This file keeps the job and its views, and hands each record to the parts that own the rest: the
-ledger's `identity`, the `replicas` with their `successors` and `codes`, the `casebook` of incidents
-and plans, operators' `operations`, and the pool's hosts.
+ledger's `identity`, the `replicas`, the `casebook` of incidents and plans, and the pool's hosts.
 """
 
 from collections.abc import Iterable
 
-from msgspec import field
 from msgspec.structs import replace
 
 from firstfault import records
 from firstfault.attribution.verdict import Verdict
 from firstfault.evidence.events import Event
 from firstfault.incident import ENDED_FIRST, Incident
-from firstfault.job.code import NEW_CODE
 from firstfault.job.spec import Job
 from firstfault.job.topology import Topology
 from firstfault.job.view import Checkpoint, View
@@ -23,12 +20,9 @@ from firstfault.pool.lifecycle import HostState
 from firstfault.pool.standing import Standings, cleared_by
 from firstfault.records import Aside, Closing, Entry, Plan
 from firstfault.recovery.casebook import Casebook
-from firstfault.recovery.codes import Codes
 from firstfault.recovery.identity import Identity
-from firstfault.recovery.operations import Operations
 from firstfault.recovery.packed import PackedList
 from firstfault.recovery.replicas import Replicas
-from firstfault.recovery.successors import MAX_FAILURES, Successors
 from firstfault.recovery.upgrade import upgraded
 
 MAX_SKIPPED_EPOCHS = 1 << 20
@@ -36,51 +30,36 @@ PACK_EVERY = 256  # records, while incidents are open; otherwise after any
 
 
 class JobState(Identity):
-    has_old_default: bool = False  # the job was stored with restarts that nobody asked for
-    _trained_lineage: int = -1
-    begun: int = 0  # `slot` when the current job began; 0 before any
-    # `job` has the places that growths have added.
-    job: Job = field(default_factory=lambda: Job(hosts=()))
-    first_job: Job = field(default_factory=lambda: Job(hosts=()))
-    wanted_size: int = 0  # by the latest resize
-    topology: Topology = field(default_factory=lambda: Topology(Job(hosts=())))
-    running: bool = False
-    ended: str = ""  # why, once it has
-    failure: str = ""  # in words, if it ended as failed
-    paused: bool = False
-    # Since the last regroup, oldest first.
-    views: list[View] = field(default_factory=lambda: [View()])
-    places: dict[str, int] = field(default_factory=dict)  # holder -> place
-    hosts: Hosts = field(default_factory=Hosts)
-    replicas: Replicas = field(default_factory=Replicas)
-    successors: Successors = field(default_factory=Successors)
-    codes: Codes = field(default_factory=Codes)
-    planned: int = 0  # `slot` at the latest plan, or at the job's start
-    resumed: int = 0  # `slot` at the latest `resume`
-    retried: int = 0  # likewise, of one that ended no pause, and so asks for another try
-    resumed_in_view: int = -1  # the view at the latest `resume`
-    checkpoint: Checkpoint | None = None  # it never goes back within a job
-    checkpoint_folder: int = 0
-    # Host -> `slot` when its replica first was the lowest.
-    writers: dict[str, int] = field(default_factory=dict)
-    full_restarts: int = 0  # in a row, with no progress between
-    restarts: int = 0  # full ones of this job, in all
-    casebook: Casebook = field(default_factory=Casebook)
-    operations: Operations = field(default_factory=Operations)
-    requests: dict[str, int] = field(default_factory=dict)  # request id -> the index of its entry
+    def __init__(self) -> None:
+        super().__init__()
+        self.has_old_default = False  # the job was stored with restarts that nobody asked for
+        self._trained_lineage = -1
+        self.begun = 0  # `slot` when the current job began; 0 before any
+        self.job = Job(hosts=())
+        self.topology = Topology(self.job)
+        self.running = False
+        self.ended = ""  # why, once it has
+        self.failure = ""  # in words, if it ended as failed
+        self.paused = False
+        self.views = [View()]  # since the last regroup, oldest first
+        self.places: dict[str, int] = {}  # holder -> place
+        self.hosts = Hosts()
+        self.replicas = Replicas()
+        self.planned = 0  # `slot` at the latest plan, or at the job's start
+        self.resumed = 0  # `slot` at the latest `resume`
+        self.retried = 0  # likewise, of one that ended no pause, and so asks for another try
+        self.resumed_in_view = -1  # the view at the latest `resume`
+        self.checkpoint: Checkpoint | None = None  # it never goes back within a job
+        self.checkpoint_folder = 0
+        self.writers: dict[str, int] = {}  # host -> `slot` when its replica first was the lowest
+        self.full_restarts = 0  # in a row, with no progress between
+        self.restarts = 0  # full ones of this job, in all
+        self.casebook = Casebook()
+        self.requests: dict[str, int] = {}  # request id -> the index of its entry
 
     @property
     def view(self) -> View:
         return self.views[-1]
-
-    @property
-    def size(self) -> int:
-        """How many replicas the job has, less those that are retired."""
-        return self.view.size or self.job.dp
-
-    @property
-    def running_replicas(self) -> set[int]:
-        return set(range(self.size)).difference(self.view.parked)
 
     @property
     def incidents(self) -> PackedList[Incident]:
@@ -139,7 +118,6 @@ class JobState(Identity):
 
     def is_progress(self, checkpoint: Checkpoint | None) -> bool:
         """Saving the same step again is none. A script that gives no steps saves at step 0."""
-        checkpoint = checkpoint and checkpoint.for_a_restart()
         if checkpoint is None or checkpoint == self.checkpoint:
             return False
         stepless = not self.job.elastic and not checkpoint.step
@@ -153,7 +131,7 @@ class JobState(Identity):
         """Those that it is about. One that names no host and no rank is about them all."""
         if verdict.hosts:
             return self.replicas_on(verdict.hosts)
-        return set(map(self.topology.replica, verdict.ranks)) or set(range(self.size))
+        return set(map(self.topology.replica, verdict.ranks)) or set(range(self.job.dp))
 
     def is_void(self, record: Event) -> bool:
         return self.hosts.is_void(record)
@@ -167,7 +145,7 @@ class JobState(Identity):
 
     def host_state(self, host: str) -> HostState:
         has_trained = self.running and not self.replicas_on([host]) <= self.replicas.untrained
-        has_place = self.running and (host in self.places or host in self.successors.reserved)
+        has_place = self.running and host in self.places
         return self.hosts.state_of(host, has_place=has_place, has_trained=has_trained)
 
     def with_added_spares(self, job: Job) -> Job:
@@ -191,10 +169,6 @@ class JobState(Identity):
     def held(self) -> list[Incident]:
         return self.casebook.held()
 
-    def early(self) -> list[Incident]:
-        """The held incidents whose trouble has yet to last for the stall limit."""
-        return [incident for incident in self.held() if incident.early]
-
     def laggards(self) -> list[Incident]:
         """This job's incidents of slow or flaky hosts, oldest first."""
         return self.casebook.laggards(self.begun)
@@ -211,8 +185,6 @@ class JobState(Identity):
                 self._begin(record)
             case records.Ruling():
                 self.casebook.open(record, self.slot - 1, view.epoch, entry.wall_ns)
-            case records.Lasted():
-                self.casebook.lasted(record.incidents)
             case records.SitOut():
                 self.replicas.sit_out(record, view, entry.step)
                 self._next_view(True)
@@ -220,16 +192,6 @@ class JobState(Identity):
                 self._next_view(True)
             case records.Rescue():
                 self._next_view(False, rescuer=record.replica)
-            case records.Prepare():
-                self._prepare(record)
-            case records.Unprepare():
-                self._unprepare(record)
-            case records.Rollout():
-                self._turn(record)
-            case records.Evict():
-                self.successors.forget_failures(self.replicas_on(record.hosts))
-            case records.Resize():
-                self.wanted_size = record.size
             case records.Admit():
                 self.replicas.admit(record.replicas, view)
                 admitted = tuple(sorted({*view.admitted, *record.replicas}))
@@ -264,7 +226,6 @@ class JobState(Identity):
                 self.running, self.ended, self.failure = False, record.reason, record.failure
                 known = filter(None, (record.checkpoint, self.checkpoint))
                 self.checkpoint = max(known, default=None)
-        self.operations.begin(record, entry, self)
         if plan := records.plan_of(record):
             self._carry_out(plan, entry.step)
         for closing in records.closings_of(record):
@@ -272,8 +233,6 @@ class JobState(Identity):
         if isinstance(record, records.Begin | records.End):
             for incident in self.casebook.cut_short(self.begun):
                 self._close(Closing(incident.number, "ended", ENDED_FIRST), entry.wall_ns)
-        self._follow_rollout()
-        self._show_successors()
         if self.view.lineage != view.lineage:
             self.writers = {}
         if self.view is not view:
@@ -282,7 +241,6 @@ class JobState(Identity):
             self._start_anew(entry)
         self.hosts.age(entry.wall_ns - int(self.job.policy.strike_age_s * 1e9))
         self.casebook.follow(self.replicas, self.topology, entry.wall_ns)
-        self.operations.follow(self, entry.wall_ns)
         if not self.unsettled or self.slot % PACK_EVERY == 0:
             self.casebook.pack(self.begun)
 
@@ -297,78 +255,27 @@ class JobState(Identity):
         self.views = [replace(self.view, epoch=epoch)]
         self.checkpoint, self.checkpoint_folder = None, 0
 
-    def _prepare(self, record: records.Prepare) -> None:
-        if record.updates:
-            self.codes.go_further()
-        is_updated = record.updates or not self.codes.updated.isdisjoint(record.replicas)
-        self.successors.prepare(record, self.slot, is_updated)
-        self.hosts.place(record.moves.values())
-
-    def _unprepare(self, record: records.Unprepare) -> None:
-        first = record.replicas[0]
-        self.successors.give_up(record)
-        prepared, failures = (
-            self.view.preparation_of(first),
-            self.successors.failures.get(first, ()),
-        )
-        if prepared and prepared.is_updated and len(failures) >= MAX_FAILURES:
-            self.codes.fail(f"{NEW_CODE} does not start: {record.reason}")
-
-    def _turn(self, record: records.Rollout) -> None:
-        self.codes.turn(record, self.slot, self.running_replicas)
-        self.successors.forget_failures(range(self.size))
-        if record.turn in ("begin", "undo"):  # the codes that they were prepared with change roles
-            self.successors.drop_unless(lambda _: False)
-        self._next_view(False, rescuer=self.view.rescuer)
-
-    def _follow_rollout(self) -> None:
-        if self.codes.new is None:
-            return
-        self.codes.follow(self.replicas, self.running_replicas)
-        if not self.codes.is_going:
-            self.successors.drop_updated(but=self.codes.updated)
-        if self.codes.new is None:
-            self._next_view(False, rescuer=self.view.rescuer)
-
-    def _show_successors(self) -> None:
-        """None outlasts its job, or its spare's place in the pool."""
-        if self.successors.open:
-            out, is_on = self.standings.unplaceable, self.running and not self.view.stopping
-            self.successors.drop_unless(lambda h: is_on and h in self.known and h not in out)
-        if self.view.prepared != self.successors.open:
-            self._next_view(False, rescuer=self.view.rescuer)
-
     def _note_writers(self) -> None:
         view = self.view
         if (lowest := next(filter(view.trains, range(self.job.dp)), None)) is not None:
-            for place in self.topology.places_of_world(lowest):
+            for place in self.topology.places_of(lowest):
                 self.writers.setdefault(view.holder(self.job, place), self.slot)
 
     def _begin(self, record: records.Begin) -> None:
         epoch, number = (self.view.epoch + 1, self.view.number + 1) if self.begun else (0, 0)
         self.begun, self.running, self.ended, self.failure = self.slot, True, "", ""
-        self.first_job, self.wanted_size = record.job, record.size or record.job.dp
-        self._set_job(record.job, self.wanted_size)
+        self.job, self.topology = record.job, Topology(record.job)
         self.checkpoint, self.full_restarts = record.restore, 0
         first = View(number=number, epoch=epoch, regroup=number, lineage=epoch)
         first = replace(first, first_epoch=epoch, fresh=record.fresh, ledger=self.ledger)
         first = replace(first, last_folder=self.checkpoint_folder)
-        self.codes = Codes(record.code) if record.code else Codes()
-        first = self.codes.shown_in(replace(first, span=self.job.dp))
-        if record.size:
-            first = replace(first, first_size=record.job.dp, size=record.size)
         self.views = [
             replace(first, restore=record.restore, moved=record.moves, parked=record.parked)
         ]
-        self.replicas = Replicas(self.job.dp, record.parked, self.size)
-        self.successors = Successors()
+        self.replicas = Replicas(record.job.dp, record.parked)
         self.planned, self.restarts = self.slot, 0
         self.places = self.view.places(self.job)
         self.hosts.place(self.places)
-
-    def _set_job(self, job: Job, size: int) -> None:
-        self.job = job.with_replicas(max(size, job.dp))
-        self.topology = Topology(self.job)
 
     def _close(self, closing: Closing, wall_ns: int) -> None:
         incident = self.casebook.close(closing)
@@ -385,8 +292,7 @@ class JobState(Identity):
             raise ValueError(f"a plan for epoch {plan.epoch} follows epoch {view.epoch}")
         self.casebook.answer(plan, self.replicas_on)
         self.replicas.carry_out(plan, view, step)
-        self.codes.carry_out(plan, view)
-        self.planned, tickets = self.slot, self.successors.carry_out(plan)
+        self.planned = self.slot
         changes: dict[str, object] = {"epoch": plan.epoch, "moved": view.moved | plan.moves}
         if plan.scope == "full":
             if plan.false_start:
@@ -397,28 +303,18 @@ class JobState(Identity):
                 self.restarts += plan.trigger not in records.ASKED_FOR
             self.checkpoint = plan.restore
             changes.update(lineage=plan.epoch, restore=plan.restore, ended=plan.ended)
-            changes.update(generations={}, tickets={}, rollback=plan.rollback or view.rollback)
+            changes.update(generations={})
         else:
             changes.update(generations=view.generations | dict.fromkeys(plan.replicas, plan.epoch))
-            replaced = dict.fromkeys(view.tickets.keys() & plan.replicas, 0)
-            changes.update(tickets=view.tickets | replaced | tickets)
-        if plan.switched:
-            returned = view.returned | dict.fromkeys(plan.switched, view.number + 1)
-            changes.update(switched=plan.switched, returned=returned)
-        if plan.size:
-            self._set_job(self.job, plan.size)
-            changes.update(first_size=self.first_job.dp, size=plan.size, span=self.job.dp)
-        regroups = plan.scope == "full" or plan.size > 0 or any(map(view.trains, plan.replicas))
-        self._next_view(regroups, **changes)
+        self._next_view(plan.scope == "full" or any(map(view.trains, plan.replicas)), **changes)
         self.places = self.view.places(self.job)
         self.hosts.place(plan.moves.values())
 
     def _next_view(self, at_once: bool, **changes: object) -> None:
         number = self.view.number + 1
-        lapsed = {"rescuer": None, "switched": () if at_once else self.view.switched}
-        view = replace(self.view, number=number, prepared=self.successors.open, **lapsed | changes)
+        view = replace(self.view, number=number, **{"rescuer": None} | changes)
         view = replace(view, healing=self.replicas.healing, parked=self.replicas.parked)
-        view = self.codes.shown_in(replace(view, under_way=view.lineage == self._trained_lineage))
+        view = replace(view, under_way=view.lineage == self._trained_lineage)
         self.views = (
             [replace(view, regroup=number, admitted=())] if at_once else [*self.views, view]
         )

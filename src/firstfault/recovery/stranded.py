@@ -14,7 +14,7 @@ from firstfault.effects import Send
 from firstfault.job import hostlist
 from firstfault.observe.roster import Roster
 from firstfault.recovery.state import JobState
-from firstfault.recovery.witnesses import training_among, witnesses
+from firstfault.recovery.witnesses import witnesses
 from firstfault.wire.messages import Ask
 
 WITNESSES = 3
@@ -35,18 +35,19 @@ class StrandedSpares:
         unreached = hostlist.brief(sorted(self._hosts))
         return f", as the job's hosts do not reach {unreached}" if self._hosts else ""
 
-    def look(self, pool: list[str], doubted: Collection[str], now_s: float) -> list[Send]:
+    def look(self, doubted: Collection[str], now_s: float) -> list[Send]:
         """A host that is `doubted` is no witness."""
         state, roster = self._state, self._roster
-        spares = [host for host in pool if host in roster.beats] if state.running else []
+        spares = [host for host in state.pool() if host in roster.beats] if state.running else []
         if not spares:
             self._hosts, self._known_by_s = set(), {} if state.running else None
             return []
+        heard, they_train = witnesses(state, roster, now_s)
+        sound = [host for host in heard if they_train and host not in doubted]
         earlier = self._known_by_s
         due_s = -inf if earlier is None else now_s + 2 * roster.timing.settle_s
         known_by_s = self._known_by_s = {host: (earlier or {}).get(host, due_s) for host in spares}
-        told = training_among(roster.handshaking.difference(doubted), state, roster, now_s)
-        beats = [roster.beats[host] for host in told]
+        beats = [roster.beats[host] for host in sound]
         missed = Counter(host for beat in beats for host in beat.unanswered)
         answered = Counter(host for beat in beats for host in beat.kernels_up)
         self._hosts = {
@@ -54,10 +55,7 @@ class StrandedSpares:
             for host in spares
             if missed[host] > answered[host] or (now_s < known_by_s[host] and not answered[host])
         }
-        if now_s - self._asked_at_s < roster.timing.settle_s / 2:
-            return []
-        heard, they_train = witnesses(state, roster, now_s)
-        if not (sound := [host for host in heard if they_train and host not in doubted]):
+        if not sound or now_s - self._asked_at_s < roster.timing.settle_s / 2:
             return []
         self._asked_at_s = now_s
         return _handshakes(sound, spares)

@@ -16,7 +16,7 @@ class Unstarted:
 
     def hosts(self, now_s: float) -> list[str]:
         state, roster, view = self._state, self._roster, self._state.view
-        has_stepped = roster.step > view.first_step
+        has_stepped = roster.step > (view.restore.step if view.restore else 0)
         if state.has_trained or has_stepped or roster.is_deaf(now_s):
             return []
         if self._since[0] != view.lineage:

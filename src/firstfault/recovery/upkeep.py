@@ -6,8 +6,6 @@ boundary. It is *healed*, and can be a donor, only once it has trained a step wi
 
 from collections.abc import Callable, Collection
 
-from msgspec.structs import replace
-
 from firstfault import records
 from firstfault.effects import Now
 from firstfault.job import hostlist
@@ -17,15 +15,12 @@ from firstfault.observe.roster import Roster
 from firstfault.records import Record
 from firstfault.recovery import finishes, returns
 from firstfault.recovery.ending import phases_of
-from firstfault.recovery.evictions import WaitingEvictions, moving
+from firstfault.recovery.evictions import WaitingEvictions
 from firstfault.recovery.healing import StalledHealing
 from firstfault.recovery.placement import begin
 from firstfault.recovery.planner import Planner
-from firstfault.recovery.preparing import Preparing
 from firstfault.recovery.replicas import BEFORE_A_STEP, State
-from firstfault.recovery.resizing import Resizing
 from firstfault.recovery.retries import Hold
-from firstfault.recovery.rolling import Rolling
 from firstfault.recovery.sit_out.comebacks import Comebacks
 from firstfault.recovery.state import JobState
 from firstfault.recovery.supplies import Supplies, being_checked, is_unfit
@@ -51,10 +46,7 @@ class Upkeep:
         self._supplies = supplies
         self._comebacks = Comebacks(state, roster)
         self._stalled_healing = StalledHealing(state, roster)
-        self._evictions = WaitingEvictions(state, roster, supplies)
-        self._preparing = Preparing(state, roster, supplies)
-        self._resizing = Resizing(state, roster, supplies)
-        self._rolling = Rolling(state, roster, supplies)
+        self._evictions = WaitingEvictions(state, roster)
         self._unstarted = Unstarted(state, roster)
         self._restarts: dict[tuple[int, int], str] = {}  # asked for, by replica and generation
         self._volunteers: dict[str, None] = {}  # unknown hosts that ask to be spares
@@ -103,27 +95,19 @@ class Upkeep:
             or self._restart(now)
             or self._comebacks.next_record(kept_out, now_s)
             or self._admit(kept_out, now_s)
-            or self._prepare(now)
             or self._evict(now)
             or self._replan(suspected, now)
-            or self._carry_on("resize", self._resizing.next_record, now)
-            or self._carry_on("rollout", self._rolling.plan, now)
             or self._checkpoint(now_s)
         )
 
     def begin(
-        self,
-        job: Job,
-        restore: Checkpoint | None,
-        now_s: float,
-        missing: Collection[str] = (),
-        size: int = 0,
+        self, job: Job, restore: Checkpoint | None, now_s: float, missing: Collection[str] = ()
     ) -> records.Begin | Hold:
         state, roster = self._state, self._roster
         barred = {host for host in job.hosts if is_unfit(host, job.code, state, roster)}
         barred.update(state.standings.unplaceable, state.removed, missing)
         spares = [host for host in job.spares if roster.is_ready_spare(host, job.code, now_s)]
-        record = begin(job, restore, barred, spares, size)
+        record = begin(job, restore, barred, spares)
         if not isinstance(record, Hold):
             return record
         unlisted = set(state.known).difference(barred, job.hosts, job.spares)
@@ -213,19 +197,17 @@ class Upkeep:
         whole = state.topology.whole_within(ready)
         return records.Admit(whole) if whole and not state.view.stopping else None
 
-    def _is_frozen(self, for_an_operator: bool = False) -> bool:
+    def _is_frozen(self) -> bool:
         """Whether no plan may be made that answers no verdict."""
         state = self._state
-        overrides = for_an_operator and any(each.overrides_pause for each in state.operations.open)
-        is_paused = state.paused and not overrides
-        is_held = is_paused or state.job.policy.observe_only or state.view.stopping
+        is_held = state.paused or state.job.policy.observe_only or state.view.stopping
         return is_held or self._roster.is_shutting_down(state)
 
     def _restart(self, now: Now) -> Record | None:
         """For the replicas whose scripts cannot go on in the processes that they have."""
         state, known = self._state, self._restarts.items()
         self._restarts = {key: why for key, why in known if state.view.generation(key[0]) == key[1]}
-        if not self._restarts or self._is_frozen(for_an_operator=state.codes.is_going):
+        if not self._restarts or self._is_frozen():
             return None
         reason = "; ".join(dict.fromkeys(self._restarts.values()))
         replicas = {replica for replica, _ in self._restarts}
@@ -233,39 +215,14 @@ class Upkeep:
         self.waiting_for = str(plan) if isinstance(plan, Hold) else self.waiting_for
         return records.Replan(plan) if isinstance(plan, records.Plan) else None
 
-    def _prepare(self, now: Now) -> Record | None:
-        may_prepare = not self._is_frozen(for_an_operator=True)
-        old = {each.replicas for each in self._state.view.prepared if not each.is_updated}
-        rolled = {block: own for block, own in self._rolling.moving().items() if block not in old}
-        evicted = moving(self._state)  # which go first
-        record = self._preparing.next_record(evicted | rolled, may_prepare, now)
-        if isinstance(record, records.Prepare) and record.replicas in rolled:
-            return replace(record, reason=f"to run {self._state.codes.wanted.name}", updates=True)
-        return record
-
-    def unless_of_a_canary(self, record: Record | None, now: Now) -> Record | None:
-        if isinstance(record, records.Ruling) and not self._is_frozen(for_an_operator=True):
-            return self._rolling.in_place_of(record.verdict, now) or record
-        return record
-
     def _evict(self, now: Now) -> Record | None:
         hosts = self._evictions.hosts()
-        if not hosts or self._is_frozen(for_an_operator=True):
+        if not hosts or self._is_frozen():
             return None
-        plan = self._evictions.plan(hosts, now)
+        plan = self._evictions.plan(hosts, self._supplies.at(now), now.mono_s)
         if isinstance(plan, Hold):
             self.waiting_for = f"{hostlist.brief(hosts)} must leave the job, but {plan}"
         return records.Replan(plan) if isinstance(plan, records.Plan) else None
-
-    def _carry_on(
-        self, name: str, draft: Callable[[Now], Record | Hold | None], now: Now
-    ) -> Record | None:
-        if self._is_frozen(for_an_operator=True):
-            return None
-        if isinstance(record := draft(now), Hold):
-            self.waiting_for = f"the {name} waits, since {record}"
-            return None
-        return record
 
     def _replan(self, suspected: Collection[str], now: Now) -> Record | None:
         state, view = self._state, self._state.view

@@ -2,7 +2,6 @@
 
 Its ranks say so in every heartbeat, so a coordinator that was away loses nothing. Twins go on
 testing it meanwhile. So its plan may wait until the job can do without it, and is never a full one.
-A tie gets a verdict only once spares can decide it, since the job is no better off until then.
 """
 
 from collections.abc import Iterator
@@ -52,27 +51,10 @@ class WrongNumbers:
         bundle = bundles.Bundle(job=state.job, views=(state.view,), events=(), lost=lost)
         if (verdict := attribute(bundle)) is None:
             return None
-        number, places = len(state.incidents) + 1, state.topology.places_of_world(lost.replica)
-        own = {state.view.holder(state.job, place) for place in places}
-        if own.issuperset(verdict.hosts):
-            plan = self._plan(number, verdict, now)
-        elif not (plan := self._plan_for_a_tie(number, verdict, own, now)):
-            return None
+        plan = self._plan(len(state.incidents) + 1, verdict, now)
         if state.job.policy.observe_only:
             return records.Ruling(verdict, bundles.encode(bundle), would_plan=plan)
         return records.Ruling(verdict, bundles.encode(bundle), plan)
-
-    def _plan_for_a_tie(
-        self, number: int, verdict: Verdict, staying: set[str], now: Now
-    ) -> Plan | None:
-        state = self._state
-        if state.paused or state.view.healing:  # a third replica is on its way
-            return None
-        plan = Planner(state, self._supplies.at(now), {number: verdict}).for_a_tie(staying)
-        leaving = {state.places[host] for host in verdict.hosts if host not in staying}
-        if not isinstance(plan, Plan) or plan.scope != "partial":
-            return None
-        return plan if plan.moves.keys() >= leaving else None
 
     def _plan(self, number: int, verdict: Verdict, now: Now) -> Plan | None:
         if self._state.paused:

@@ -34,8 +34,6 @@ CAUSES = {
     "healing": "rejoin stalled",
     "parked": "too few hosts at the start",
     "slow": "slow host",
-    "slow_port": "slow port",
-    "slow_switch": "slow uplink",
     "flaky": "flaky host",
     "wrong": "wrong numbers",
     "passed": "ranks gave up",
@@ -47,8 +45,6 @@ CAUSES = {
     "failure": "restart",
     "refill": "parked replica refilled",
     "eviction": "eviction",
-    "resize": "resize",
-    "rollout": "rollout",
     "stalled_healing": "rejoin stalled",
     "operator": "operator's restart",
     "script": "restart that the script needed",
@@ -92,7 +88,6 @@ _LEADS = {
     "`firstfault.watch.long_section`.",
     "slow": "Look at what else ran on {hosts}, and at its GPUs' clocks and temperatures.",
     "wrong": "Look for state that the script does not track, and for other code on {hosts}.",
-    "slow_port": "Check the cable, negotiated rate and error counters of the port of {hosts}.",
     "flaky": "Check the cables, ports and kernel log of {hosts} at the times above.",
 }
 _REPAIRS = {
@@ -123,8 +118,7 @@ def _for(finding: Finding, state: JobState, incident: Incident, course: Course) 
     if finding.outcome == "ambiguous" and not set(finding.hosts).isdisjoint(course.broken):
         lead = ""  # the cause has been found
     if switches := incident.verdict.switches:
-        part = "uplinks" if finding.trouble == "slow_switch" else "switch"
-        lead = f"Check the {part} of {', '.join(switches)}."
+        lead = f"Check the switch of {', '.join(switches)}."
     for now, hosts in alike.items():
         named, proof = hostlist.brief(hosts), "wrong" if finding.trouble == "wrong" else "record"
         about = hostlist.brief(finding.hosts) if finding.trouble == "cut" else named

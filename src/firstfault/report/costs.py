@@ -19,20 +19,16 @@ import math
 from collections.abc import Iterable
 
 from msgspec import Struct
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from firstfault import records
 from firstfault.attribution import bundle
 from firstfault.attribution.slow import slowdown
-from firstfault.attribution.slow_links import STEPS
-from firstfault.evidence.laggards import Laggard, Slowness
-from firstfault.evidence.links import SlowLink
+from firstfault.evidence.laggards import Slowness
 from firstfault.records import Entry, Pace
 from firstfault.recovery.state import JobState
 
 FIRST_STAMPED_FORMAT = 3  # of records
-FIRST_FORMAT_WITH_JOINS = 5  # earlier releases made no stamp after a joiner's first step
-_SLOW = ("slow", "slow_port", "slow_switch")
 
 
 class Charge(Struct):
@@ -61,17 +57,6 @@ class Charge(Struct):
         return min(self.from_ns or self.wall_ns, self.wall_ns)
 
 
-class OpenCosts(Struct):
-    """What a snapshot holds of the costs."""
-
-    open: list[Charge] = []
-    paying: list[int] = []  # indexes among those
-    pace: Pace | None = None
-    usual: Pace | None = None
-    copying: set[int] = set()
-    clocks_s: dict[str, float] = {}
-
-
 class Costs:
     def __init__(self, state: JobState) -> None:
         self._state = state
@@ -88,22 +73,6 @@ class Costs:
     def disturbed(self) -> bool:
         return bool(self._paying)
 
-    def snapshot(self) -> OpenCosts:
-        paying = [at for at, each in enumerate(self.open) if id(each) in map(id, self._paying)]
-        return OpenCosts(self.open, paying, self._pace, self._usual, self._copying, self.clocks_s)
-
-    def restore(self, saved: OpenCosts) -> None:
-        self.open, paying, self._pace, self._usual, self._copying, self.clocks_s = astuple(saved)
-        self._paying = [self.open[at] for at in paying]
-        self.forget_settled()
-
-    def only_notes(self, pace: Pace | None) -> bool:
-        """Whether an entry with this stamp would charge nothing, and supersede the last stamp."""
-        return not self.open and bool(pace and pace.step_s and self._takes(pace))
-
-    def _takes(self, pace: Pace) -> bool:
-        return self._is_later(pace) or self._begins_afresh(pace)
-
     def apply(self, entry: Entry) -> None:
         """Call it just after the job's state has applied the same entry."""
         record, state, pace = entry.record, self._state, entry.pace
@@ -112,17 +81,13 @@ class Costs:
         rejoined = set(record.replicas) if isinstance(record, records.Healed) else set()
         if pace:
             self._count(pace, self.open, rejoined - self._copying)
-        for charge in self.open if entry.format >= FIRST_FORMAT_WITH_JOINS else ():
-            if charge.replicas & rejoined & self._copying:  # all wait for it at that step's end
-                charge.unsettled_ns = entry.wall_ns
         self._note_copying(record, rejoined)
         if isinstance(record, records.Begin | records.End):
             if isinstance(record, records.End) and record.reason != "finished":
                 self._charge_last_stall(entry)
             self._end_job(pace, entry.wall_ns)
-            parked = set(state.view.parked) - state.replicas.retired
-            if isinstance(record, records.Begin) and state.running and parked:
-                charge = self._open("parked", entry.wall_ns, parked)
+            if isinstance(record, records.Begin) and state.running and state.view.parked:
+                charge = self._open("parked", entry.wall_ns, state.view.parked)
                 charge.measured = entry.format >= FIRST_STAMPED_FORMAT
             return
         for charge in self._charges_of(entry):
@@ -133,8 +98,8 @@ class Costs:
             if pace and not charge.paid_ns:
                 charge.from_ns = charge.from_ns or pace.at_ns
         for charge in self.open:
-            charge.replicas &= state.replicas.unproven - state.replicas.retired
-        if pace and self._takes(pace):
+            charge.replicas &= state.replicas.unproven
+        if pace and (self._is_later(pace) or self._begins_afresh(pace)):
             self._pace = pace
         self._usual = pace if pace and pace.step_s else self._usual
         for charge in self.open:
@@ -176,7 +141,7 @@ class Costs:
         return is_same and not self._paying
 
     def _count(self, pace: Pace, charges: list[Charge], rejoined: set[int]) -> None:
-        last, size = self._pace, self._state.size
+        last, job = self._pace, self._state.job
         if last is None or not self._is_later(pace):
             return
         gained, step_s = pace.step - last.step, self._usual_s(pace)
@@ -191,15 +156,13 @@ class Costs:
                 # A replica that has rejoined with no copy took part in the latest step.
                 missed = max(0, gained * len(charge.replicas) - len(charge.replicas & rejoined))
                 charge.dropped += missed
-                charge.dropped_s += missed * min(step_s, stood_s / max(1, gained)) / size
+                charge.dropped_s += missed * min(step_s, stood_s / max(1, gained)) / job.dp
 
     def _note_copying(self, record: records.Record, rejoined: set[int]) -> None:
         """Such a replica is healed during its first step, and any other only after it."""
         self._copying -= rejoined
         if isinstance(record, records.Admit) and not record.at_once:
             self._copying.update(record.replicas)
-        elif plan := records.plan_of(record):
-            self._copying.update(plan.switched)
 
     def _usual_s(self, pace: Pace | None) -> float:
         known = self._usual or pace
@@ -256,7 +219,7 @@ class Costs:
             unclaimed = set(plan.replicas).difference(*(charge.replicas for charge in self.open))
             if unclaimed and state.running:
                 found = found or [self._open(plan.trigger, entry.wall_ns, [])]
-                found[0].replicas |= set() if plan.size else unclaimed  # which had no steps to miss
+                found[0].replicas |= unclaimed
         return found
 
     def _charge_verdict(self, ruling: records.Ruling, wall_ns: int) -> list[Charge]:
@@ -273,11 +236,10 @@ class Costs:
         charge = self._open(cause or "failure", wall_ns, [])
         charge.incident = len(state.incidents)
         self.by_incident[charge.incident] = charge
-        seen = bundle.decode(ruling.bundle).laggard if charge.cause in _SLOW else None
-        steps, delay_s, step_s = _delayed(seen) if state.job.elastic else (0, 0.0, 0.0)
-        if delay_s:
-            charge.lost_s, charge.usual_s = steps * delay_s, step_s - delay_s
-            charge.from_ns = wall_ns - int(steps * step_s * 1e9)
+        seen = bundle.decode(ruling.bundle).laggard if charge.cause == "slow" else None
+        if isinstance(seen, Slowness) and seen.delay_s and (slow := slowdown(seen)):
+            charge.lost_s, charge.usual_s = slow.samples * seen.delay_s, seen.step_s - seen.delay_s
+            charge.from_ns = wall_ns - int(slow.samples * seen.step_s * 1e9)
         for earlier in [e for e in self.open if e.cause == "sit_out" and e.replicas & replicas]:
             charge.replicas |= earlier.replicas
             charge.wall_ns = min(charge.wall_ns, earlier.wall_ns)
@@ -327,12 +289,3 @@ def _margin_s(usual: Pace, steps: int) -> float:
     freedom = usual.samples - 1
     students_t = 1.96 + 2.4 / freedom + 3 / freedom**2  # within 1% from 4 degrees of freedom
     return students_t * usual.spread_s * math.sqrt(steps + steps**2 / usual.samples)
-
-
-def _delayed(seen: Laggard | None) -> tuple[int, float, float]:
-    """The steps that it slowed before its verdict, by how much, and how long each then took."""
-    if isinstance(seen, SlowLink):
-        return STEPS, seen.delay_s, seen.step_s
-    if isinstance(seen, Slowness) and (slow := slowdown(seen)):
-        return slow.samples, seen.delay_s, seen.step_s
-    return 0, 0.0, 0.0

@@ -7,14 +7,6 @@ from firstfault.job import hostlist
 from firstfault.recovery.state import JobState
 from firstfault.report import words
 
-_TURNS: dict[records.Turn, str] = {
-    "begin": "the replicas are to run {code}",
-    "pause": "the rollout is paused",
-    "resume": "the rollout goes on",
-    "accept": "the rollout goes on, and the new code's gradients may differ",
-    "undo": "the rollout is to be undone",
-}
-
 
 def describe(entry: records.Entry, incidents: int) -> str:
     """`incidents` counts the verdicts up to it, and its own."""
@@ -40,10 +32,6 @@ def hosts_of(record: records.Record, state: JobState) -> Iterable[str]:
             return record.conclusions
         case records.ClockSet():
             return record.readings
-        case records.Prepare():
-            return record.moves.values()
-        case records.Unprepare():
-            return record.failed
         case records.SetAside():
             return {*record.aside, *record.noted, *record.observed}
         case records.Release() | records.Evict() | records.Return() | records.QueueDiagnosis():
@@ -61,7 +49,6 @@ def conclusions(record: records.Diagnosed) -> str:
 def _record_text(record: records.Record, incidents: int) -> str:
     match record:
         case records.Begin(job):
-            job = job.with_replicas(record.size or job.dp)
             size = f"{words.count(job.ranks, 'rank')} on {words.count(len(job.hosts), 'host')}"
             if record.restore:
                 step = record.restore.step
@@ -75,8 +62,6 @@ def _record_text(record: records.Record, incidents: int) -> str:
             return plan.reason
         case records.Dismiss() | records.Close():
             return ""
-        case records.Lasted(numbers):
-            return f"the trouble of incident {words.numbers(numbers)} has reached the stall limit"
         case records.Return(hosts):
             return f"{hostlist.brief(hosts)} sound again, and back in the spare pool"
         case records.QueueDiagnosis(hosts, reason):
@@ -95,11 +80,6 @@ def _record_text(record: records.Record, incidents: int) -> str:
             return "; ".join(said + [f"noted: {text}" for text in noted.values()])
         case records.SitOut(replicas, reason):
             return f"{words.replicas(replicas)} sitting out: {reason}"
-        case records.Prepare(replicas, moves, reason):
-            where = hostlist.brief(moves.values())
-            return f"preparing a successor to {words.replicas(replicas)} on {where}: {reason}"
-        case records.Unprepare(replicas, reason):
-            return f"the successor to {words.replicas(replicas)} is given up: {reason}"
         case records.Regroup(reason):
             return f"every rank redoes the step: {reason}"
         case records.Rescue(replica, step):
@@ -116,16 +96,10 @@ def _record_text(record: records.Record, incidents: int) -> str:
             return f"{hostlist.brief(hosts)} added to the spare pool"
         case records.RemoveSpares(hosts):
             return f"{hostlist.brief(hosts)} removed from the spare pool"
-        case records.Release(hosts) if record.eviction:
-            return f"{hostlist.brief(hosts)} no longer evicted{_because(record.eviction)}"
         case records.Release(hosts):
             return f"{hostlist.brief(hosts)} released"
         case records.Evict(hosts, reason):
             return f"{hostlist.brief(hosts)} evicted{_because(reason)}"
-        case records.Resize(count, reason):
-            return f"the job is to have {words.count(count, 'replica')}{_because(reason)}"
-        case records.Rollout(turn, reason, code):
-            return _TURNS[turn].format(code=code.name) + _because(reason)
         case records.Pause(reason):
             return f"plans paused{_because(reason)}"
         case records.Resume():

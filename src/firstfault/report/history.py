@@ -4,17 +4,14 @@ Bundles are not kept, and are read again when asked for. Whatever there is one o
 or incident is packed once it is old. A read that goes through every incident uses their briefs.
 """
 
-from bisect import bisect_left
-from collections import Counter, deque
-from collections.abc import Iterable, Iterator
-from heapq import merge
-from operator import attrgetter
+from collections import Counter
+from collections.abc import Iterable
 
-from msgspec import Struct, field
-from msgspec.structs import astuple, replace
+from msgspec import Struct
+from msgspec.structs import replace
 
 from firstfault import records
-from firstfault.attribution.verdict import TRAINS_ON, Claim, Finding, common_claim, faulty_hosts
+from firstfault.attribution.verdict import Claim, Finding, common_claim, faulty_hosts
 from firstfault.evidence.events import Event
 from firstfault.job.topology import Topology
 from firstfault.job.view import View
@@ -22,13 +19,12 @@ from firstfault.records import Aside, Entry
 from firstfault.recovery.packed import PackedList, PageStore
 from firstfault.recovery.sanctions import may_be_cleared
 from firstfault.recovery.state import JobState
-from firstfault.report import alarms, diagnoses, entries, operations, spans
-from firstfault.report.costs import Charge, Costs, OpenCosts
+from firstfault.report import alarms, diagnoses, entries, spans
+from firstfault.report.costs import Charge, Costs
 from firstfault.report.models import DiagnosisRow, HistoryRow, Swap
 
 ROWS_IN_A_PAGE = 1024
 ROWS_OF_A_HOST = 20
-TRANSIENT_ROWS = 10_000
 BRIEFS_IN_A_PAGE = 256  # and likewise of other small items that are read all together
 
 
@@ -119,64 +115,36 @@ class Raised(Struct, frozen=True):
     alarm: alarms.Alarm
 
 
-class History(Struct, eq=False, dict=True):
-    state: JobState = field(default_factory=JobState)
-    _open_costs: OpenCosts = field(default_factory=OpenCosts)
-    _open_charges: list[int] = []  # their indexes among `charges`
-    runs: list[Run] = []
-    rows: PackedList[HistoryRow] = field(
-        default_factory=lambda: PackedList(HistoryRow, ROWS_IN_A_PAGE)
-    )
-    # Not in `rows`.
-    _transient_rows: deque[HistoryRow] = field(default_factory=lambda: deque(maxlen=TRANSIENT_ROWS))
-    rows_of: dict[str, tuple[int, ...]] = {}  # by host, the latest that concern it
-    plans: dict[int, records.Plan] = {}  # that operators asked for, by slot
-    scopes: Counter[str] = field(default_factory=Counter)  # of all plans
-    # One for each of state.incidents.
-    courses: PackedList[Course] = field(default_factory=lambda: PackedList(Course))
-    # Likewise.
-    briefs: PackedList[Brief] = field(default_factory=lambda: PackedList(Brief, BRIEFS_IN_A_PAGE))
-    outcomes: Counter[str] = field(default_factory=Counter)  # of all verdicts
-    closed: Counter[str] = field(default_factory=Counter)  # likewise, by how each last closed
-    charges: PackedList[Charge] = field(
-        default_factory=lambda: PackedList(Charge, BRIEFS_IN_A_PAGE)
-    )
-    to_follow_up: set[int] = set()  # the incidents that have had none
-    quarantines: PackedList[Quarantine] = field(
-        default_factory=lambda: PackedList(Quarantine, BRIEFS_IN_A_PAGE)
-    )
-    _in_doubt: dict[str, Quarantine] = {}  # those that have yet to join them
-    raised: PackedList[Raised] = field(default_factory=lambda: PackedList(Raised, BRIEFS_IN_A_PAGE))
-    concluded: PackedList[Concluded] = field(
-        default_factory=lambda: PackedList(Concluded, BRIEFS_IN_A_PAGE)
-    )
-    claims: Counter[str] = field(default_factory=Counter)  # of all verdicts that name a host
-    # One for each host of each diagnosis.
-    conclusions: Counter[str] = field(default_factory=Counter)
-    _alarms: list[alarms.Alarm] = []  # that stood after the last entry
-    hook_outcomes: Counter[str] = field(default_factory=Counter)
-    orphans: list[str] = []  # in words, since an operator last acted
-    hosts: dict[str, None] = {}  # of this job and every earlier one
-    _readings: spans.Readings = {}  # of the clocks that were set in this epoch
-    _sat_out_wall_ns: dict[int, int] = {}  # by replica
-
-    def __post_init__(self) -> None:
+class History:
+    def __init__(self) -> None:
+        self.state = JobState()
         self.costs = Costs(self.state)
-        self.costs.restore(self._open_costs)
-        for index, charge in zip(self._open_charges, self.costs.open, strict=True):
-            self.charges[index] = charge  # a snapshot gives copies
-
-    def latest_rows(self) -> Iterator[HistoryRow]:
-        """The newest first."""
-        kinds = reversed(self.rows), reversed(self._transient_rows)
-        return merge(*kinds, key=attrgetter("slot"), reverse=True)
-
-    def row_of_request(self, slot: int) -> HistoryRow:
-        rows = self.rows
-        return rows.peek(bisect_left(range(len(rows)), slot, key=lambda at: rows.peek(at).slot))
+        self.runs: list[Run] = []
+        self.rows: PackedList[HistoryRow] = PackedList(ROWS_IN_A_PAGE)
+        self.rows_of: dict[str, tuple[int, ...]] = {}  # by host, the latest that concern it
+        self.plans: dict[int, records.Plan] = {}  # that operators asked for, by slot
+        self.scopes: Counter[str] = Counter()  # of all plans
+        self.courses: PackedList[Course] = PackedList()  # one for each of state.incidents
+        self.briefs: PackedList[Brief] = PackedList(BRIEFS_IN_A_PAGE)  # likewise
+        self.outcomes: Counter[str] = Counter()  # of all verdicts
+        self.closed: Counter[str] = Counter()  # likewise, by how each last closed
+        self.charges: PackedList[Charge] = PackedList(BRIEFS_IN_A_PAGE)
+        self.to_follow_up: set[int] = set()  # the incidents that have had none
+        self.quarantines: PackedList[Quarantine] = PackedList(BRIEFS_IN_A_PAGE)
+        self._in_doubt: dict[str, Quarantine] = {}  # those that have yet to join them
+        self.raised: PackedList[Raised] = PackedList(BRIEFS_IN_A_PAGE)
+        self.concluded: PackedList[Concluded] = PackedList(BRIEFS_IN_A_PAGE)
+        self.claims: Counter[str] = Counter()  # of all verdicts that name a host
+        self.conclusions: Counter[str] = Counter()  # one for each host of each diagnosis
+        self._alarms: list[alarms.Alarm] = []  # that stood after the last entry
+        self.hook_outcomes: Counter[str] = Counter()
+        self.orphans: list[str] = []  # in words, since an operator last acted
+        self.hosts: dict[str, None] = {}  # of this job and every earlier one
+        self._readings: spans.Readings = {}  # of the clocks that were set in this epoch
+        self._sat_out_wall_ns: dict[int, int] = {}  # by replica
 
     def keep_pages_in(self, store: PageStore) -> None:
-        for value in (*astuple(self), *astuple(self.state.casebook)):
+        for value in (*vars(self).values(), *vars(self.state.casebook).values()):
             if isinstance(value, PackedList):
                 value.keep_pages_in(store)
 
@@ -196,7 +164,7 @@ class History(Struct, eq=False, dict=True):
             self.plans.update({slot: plan} if entry.request_id else {})
             self.scopes[plan.scope] += 1
             self._note_plan(plan, entry.wall_ns)
-        unsettled, under_way = list(state.unsettled), list(state.operations.open)
+        unsettled = list(state.unsettled)
         state.apply(entry)
         self._brief(record, unsettled)
         self._charge(entry)
@@ -228,12 +196,10 @@ class History(Struct, eq=False, dict=True):
             isinstance(record, records.Note) and record.topic == "pace"
         )
         kind = type(record).__name__.lower()
-        endings = filter(None, map(operations.ending, under_way))
-        text = "; ".join([entries.describe(entry, len(state.incidents)), *endings])
+        text = entries.describe(entry, len(state.incidents))
         for host in entries.hosts_of(record, state):
             self.rows_of[host] = (*self.rows_of.get(host, ())[1 - ROWS_OF_A_HOST :], len(self.rows))
-        is_transient = isinstance(record, records.Checkpointed) and record.is_transient
-        (self._transient_rows if is_transient else self.rows).append(
+        self.rows.append(
             HistoryRow(slot, entry.wall_ns, kind, text, entry.by, entry.actor, routine)
         )
         told = (self.quarantines, self.raised, self.concluded)
@@ -298,16 +264,12 @@ class History(Struct, eq=False, dict=True):
     def _charge(self, entry: Entry) -> None:
         """The costs keep only the charges that are open, and this keeps them all."""
         costs, known = self.costs, len(self.costs.charges)
-        indexes = dict(zip(map(id, costs.open), self._open_charges, strict=True))
         costs.apply(entry)
         for charge in costs.charges[known:]:
             if charge.incident:
                 self.courses[charge.incident - 1].charge = len(self.charges)
-            indexes[id(charge)] = len(self.charges)
             self.charges.append(charge)
         costs.forget_settled()
-        self._open_costs = costs.snapshot()
-        self._open_charges = [indexes[id(charge)] for charge in costs.open]
 
     def _brief(self, record: records.Record, unsettled: list[int]) -> None:
         """Of each incident that the record may have changed."""
@@ -330,7 +292,7 @@ class History(Struct, eq=False, dict=True):
     def _stops_ranks(self, finding: Finding) -> bool:
         """An idle host's fault does not, nor does a slow host. Their epoch may go on for days."""
         running = self.state.replicas_on(finding.hosts).difference(self.state.view.parked)
-        trains_on = finding.trouble in TRAINS_ON
+        trains_on = finding.trouble in ("slow", "flaky", "wrong")
         return bool(running or not finding.hosts) and not trains_on
 
     def _sat_out(self, ruling: records.Ruling) -> tuple[int | None, str]:

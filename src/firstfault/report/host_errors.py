@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from firstfault.attribution.verdict import TRAINS_ON, Verdict
+from firstfault.attribution.verdict import Verdict
 from firstfault.evidence.events import ERROR_ROLES, SYMPTOM_ROLES, Event
 from firstfault.job import hostlist
 from firstfault.report import spans, words
@@ -71,7 +71,7 @@ def _explained(
     troubles = {finding.trouble for verdict in verdicts for finding in verdict.findings}
     broken = {host for number in numbers for host in history.courses.peek(number - 1).broken}
     what = "the fault on" if broken.issuperset(roots) else "the trouble on"
-    what = "swapping out" if troubles <= {*TRAINS_ON} else what
+    what = "swapping out" if troubles <= {"slow", "flaky", "wrong"} else what
     because = _because(host, roots, what, sum(kinds.values()) - own, own)
     return Logged(numbers, kinds, roots, because, path, sample)
 

@@ -38,7 +38,6 @@ def activity(state: JobState, live: Live | None) -> dict[str, str]:
     if live is None:
         return {}
     doing = dict.fromkeys(live.ready_spares, "standby") | live.phases
-    doing.update(dict.fromkeys(state.successors.reserved, "preparing"))
     doing.update(dict.fromkeys(live.stalled, "stalled"))
     doing.update(dict.fromkeys(live.unheard_s, "unheard"))
     doing.update({host: "suspected" for suspect in live.suspects for host in suspect.hosts})
@@ -67,7 +66,7 @@ def rows(history: History, live: Live | None, names: Iterable[str]) -> Iterator[
             host=host,
             standing=standing,
             place=place,
-            replicas=tuple(sorted(state.replicas_on([host]) - state.replicas.retired)),
+            replicas=() if place is None else tuple(sorted(state.topology.replicas_at(place))),
             doing=doing.get(host, usual) if live else "",
             strikes=strikes.get(host, 0),
             reason=aside.reason if aside else noted.text if noted else "",
@@ -184,7 +183,7 @@ def layout(state: JobState) -> Layout:
     if not state.begun:
         return Layout(0, (), (), (), str(state.ledger))
     topology = state.topology
-    places = tuple(tuple(topology.places_of(replica)) for replica in range(state.size))
+    places = tuple(tuple(topology.places_of(replica)) for replica in range(state.job.dp))
     stages = tuple(
         words.numbers(
             topology.stage(r) for r in topology.ranks_at(place) if topology.replica(r) == 0

@@ -3,7 +3,6 @@
 from msgspec import Struct
 
 from firstfault.evidence.comparisons import Lost
-from firstfault.job.view import Readiness
 from firstfault.observe.observed import SlowHost, StepTime, Suspect
 from firstfault.records import Pace
 from firstfault.recovery.retries import Hold
@@ -26,13 +25,9 @@ class Live(Struct, frozen=True, kw_only=True):
     # incident -> seconds spent in "commit", "deliver" and "regroup", as measured here
     spent_s: dict[int, dict[str, float]]
     slow: tuple[SlowHost, ...] = ()  # slower than their twins beyond doubt; the costliest first
-    slow_traffic: str = ""  # in words, if no link has been found to cause it
     pace: Pace | None = None
     step_times: tuple[StepTime, ...] = ()  # the latest, oldest first
     jumped_ns: int = 0  # by which the clock has been set, and that of `pace` has not
     unwell: dict[str, str] = {}  # idle hosts whose latest health checks failed, and why
-    prepared: dict[int, Readiness] = {}  # by ticket, how far each sound successor has got
     unverified: str = ""  # why replicas cannot check each other's gradients
     lost: tuple[Lost, ...] = ()  # replicas that have lost such a check
-    nccl_failure: str = ""  # why NCCL failed its self-test
-    kept_steps: tuple[int, ...] = ()  # of checkpoints

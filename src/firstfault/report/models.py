@@ -7,14 +7,11 @@ from msgspec import Meta, Struct
 from firstfault.attribution.verdict import Claim, Cleared, Outcome, Verdict
 from firstfault.evidence.events import Lane
 from firstfault.job.diagnosis import TestResult
-from firstfault.job.view import Readiness
 from firstfault.ledger.status import Quorum
 from firstfault.observe.observed import SlowHost, StepTime, Suspect
 from firstfault.pool.lifecycle import HostState
 from firstfault.pool.standing import Kind
-from firstfault.records import FollowUp, Plan, Turn
-from firstfault.recovery.operations import Outcome as OperationOutcome
-from firstfault.recovery.operations import Verb
+from firstfault.records import FollowUp, Plan
 from firstfault.wire.members import Location
 
 MAX_POSTED_EVENTS = 1000
@@ -124,35 +121,6 @@ class HostRow(Struct, frozen=True):
     unwell: str = ""  # why its latest health check failed
 
 
-class SuccessorRow(Struct, frozen=True):
-    replicas: tuple[int, ...]
-    spares: tuple[str, ...]
-    readiness: Readiness | None  # None if the answering coordinator cannot tell
-    text: str
-
-
-class CodeRow(Struct, frozen=True):
-    file: str  # "" for the agents' own command
-    digest: str
-    replicas: tuple[int, ...]  # that run it
-    text: str
-
-
-class OperationRow(Struct, frozen=True, kw_only=True):
-    """An operator's action that takes time."""
-
-    slot: int  # of its record, which also names it
-    verb: Verb
-    request_id: str
-    actor: str
-    wall_ns: int
-    hosts: tuple[str, ...]
-    replicas: tuple[int, ...]
-    outcome: OperationOutcome | None  # None while it is under way
-    ended_slot: int | None
-    text: str  # what it is, and how far it has got
-
-
 class Status(Struct, frozen=True, kw_only=True):
     coordinator: str  # that answered; "" for a data directory
     job: str
@@ -161,7 +129,6 @@ class Status(Struct, frozen=True, kw_only=True):
     attention: tuple[str, ...]  # what needs an operator now
     notes: tuple[str, ...]  # what can wait
     held: str = ""  # why, if the condition is "held"
-    ended: str = ""  # how, if it has: finished, stopped, terminated or failed
     failure: str = ""  # why, if the job ended as failed
     slot: int
     epoch: int
@@ -184,13 +151,9 @@ class Status(Struct, frozen=True, kw_only=True):
     ready_spares: tuple[str, ...]
     aside: tuple[HostRow, ...]
     diagnosing: tuple[str, ...] = ()  # hosts whose tests are running
-    operations: tuple[OperationRow, ...] = ()  # that are under way
-    successors: tuple[SuccessorRow, ...] = ()
-    codes: tuple[CodeRow, ...] = ()  # who runs what, once a rollout has begun
     incidents: int
     last_incident: IncidentRow | None
     quorum: Quorum | None
-    checkpoints: tuple[int, ...] = ()  # the steps that a rollback may name, the latest first
 
 
 class Milestone(Struct, frozen=True):
@@ -324,7 +287,7 @@ class Report(Struct, frozen=True, kw_only=True):
 
 
 class Layout(Struct, frozen=True):
-    """Where the grid's cells are. It changes only when a job begins or is resized."""
+    """Where the grid's cells are. It changes only when a job begins."""
 
     begun: int
     stages: tuple[str, ...]  # the label of each of a replica's cells
@@ -392,19 +355,11 @@ class Action(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     hosts: tuple[str, ...] = ()  # names or hostlists
     # For `start`: a job file's [job] table, with `timing` and `policy` in it. Else the last job.
     job: dict[str, Any] | None = None
-    now: bool = False  # for `stop`: with no new checkpoint. For `evict`: with no successor
-    # For `release`: lift only the evictions for this reason, and clear nothing else.
-    eviction: Annotated[str, Meta(max_length=2000)] = ""
+    now: bool = False  # for `stop`: with no new checkpoint
     fresh: bool = False  # for `start`: from step 0 instead of the latest checkpoint
     # For `start`: the digest of the command that every agent must have, if it matters.
     command: Annotated[str, Meta(max_length=64)] = ""
     absent_lost: bool = False  # for `recover`: give up what only the absent coordinators hold
-    step: int | None = None  # for `rollback`
-    skip_batches: tuple[tuple[int, int], ...] = ()  # likewise: the first and last of each range
-    replicas: Annotated[int, Meta(ge=0, le=1 << 31)] = 0  # for `resize`
-    turn: Turn = "begin"  # for `rollout`
-    file: Annotated[str, Meta(max_length=1024)] = ""  # likewise: a path that every host has
-    digest: Annotated[str, Meta(max_length=64)] = ""  # if given, that file must have it
 
 
 class Change(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -11,7 +11,7 @@ from firstfault.pool.standing import is_fenced
 from firstfault.recovery.replicas import State
 from firstfault.recovery.sanctions import has_record
 from firstfault.recovery.state import JobState
-from firstfault.report import alarms, hosts, incidents, operations, words
+from firstfault.report import alarms, hosts, incidents, words
 from firstfault.report.goodput import Figures
 from firstfault.report.history import History
 from firstfault.report.live import Live
@@ -33,7 +33,7 @@ def status(
 ) -> Status:
     """`live` and `quorum` are None for a data directory, which shows only the ledger."""
     state = history.state
-    job, view = state.job.with_replicas(state.size), state.view
+    job, view = state.job, state.view
     condition = _condition(state, live)
     training = len(state.replicas.holders) if condition in UNDER_WAY else 0
     last = state.incidents[-1] if state.incidents else None
@@ -44,7 +44,6 @@ def status(
         headline=_headline(state, live, condition, training),
         attention=(*_attention(state, live, quorum, stores), *_orphans(history.orphans)),
         held=live.blocked.reason if live and live.blocked and condition == "held" else "",
-        ended=state.ended,
         failure=state.failure,
         notes=tuple(_notes(state, live, quorum, stores)),
         slot=state.slot,
@@ -57,7 +56,7 @@ def status(
         replicas=job.dp if state.begun else 0,
         training=training,
         healing=view.healing,
-        parked=_parked(state),
+        parked=view.parked,
         paused=state.paused,
         observe_only=job.policy.observe_only,
         elastic=job.elastic,
@@ -70,10 +69,6 @@ def status(
         diagnosing=tuple(
             h for each in state.hosts.diagnoses.open.values() for h in each.order.hosts
         ),
-        operations=tuple(operations.row(each, state, live) for each in state.operations.open),
-        checkpoints=live.kept_steps if live and job.elastic else (),
-        successors=tuple(operations.successors(state, live)),
-        codes=tuple(operations.codes(state)),
         incidents=len(state.incidents),
         last_incident=incidents.row(history, last, Figures(history, live, now_ns))
         if last
@@ -112,7 +107,7 @@ def _condition(state: JobState, live: Live | None) -> Condition:
         return "starting"
     if live and live.quiet_s:
         return "quiet"
-    return "degraded" if state.view.healing or _parked(state) or _joining(state) else "training"
+    return "degraded" if state.view.healing or state.view.parked or _joining(state) else "training"
 
 
 def _is_moving(state: JobState, live: Live | None) -> bool | None:
@@ -120,10 +115,6 @@ def _is_moving(state: JobState, live: Live | None) -> bool | None:
     if live is None:
         return not state.held()
     return live.moving if state.view.members(state.job) else False
-
-
-def _parked(state: JobState) -> tuple[int, ...]:
-    return tuple(replica for replica in state.view.parked if replica < state.size)
 
 
 def _joining(state: JobState) -> list[int]:
@@ -147,7 +138,7 @@ def _unheard_s(state: JobState, live: Live) -> float:
 
 
 def _headline(state: JobState, live: Live | None, condition: Condition, training: int) -> str:
-    size, view = state.size, state.view
+    job, view = state.job, state.view
     match condition:
         case "waiting":
             return "No job has begun."
@@ -179,7 +170,7 @@ def _headline(state: JobState, live: Live | None, condition: Condition, training
             waited_on = hostlist.brief(host for some in named for host in some)
             return f"The job is waiting on {waited_on}." if waited_on else "The job is stalled."
         case "training":
-            return f"All {size} replicas are training." if size > 1 else "The job is training."
+            return f"All {job.dp} replicas are training." if job.dp > 1 else "The job is training."
         case "degraded":
             absent = {
                 "sitting out": sorted(state.replicas.that_are(State.OUT)),
@@ -190,14 +181,12 @@ def _headline(state: JobState, live: Live | None, condition: Condition, training
             }
             out = [f"{words.replicas(some)} {how}" for how, some in absent.items() if some]
             are = "is" if training == 1 else "are"
-            total = words.count(size, "replica")
+            total = words.count(job.dp, "replica")
             return f"{training} of {total} {are} training; {', '.join(out)}."
 
 
 def _start(view: View) -> str:
     """A new job's ranks choose from their folder, and after a reboot they may find a later one."""
-    if view.goes_back_to:
-        return f" from step {view.goes_back_to:,}"
     if not view.restore:
         return ""
     if view.restore.lineage < view.first_epoch:
@@ -228,7 +217,6 @@ def _attention(
         )
     if state.paused and not any("paused" in text for text in found):
         found.append("Plans are paused, so no fault is repaired. Run `firstfault resume`.")
-    found += filter(None, [operations.paused_rollout(state)])
     return found
 
 
@@ -300,7 +288,7 @@ def _long_unheard(state: JobState, live: Live) -> list[str]:
 
 
 def _restored_step(state: JobState) -> int:
-    return state.view.first_step
+    return state.view.restore.step if state.view.restore else 0
 
 
 def _unheard_replacements(state: JobState, live: Live) -> list[str]:
@@ -311,16 +299,15 @@ def _unheard_replacements(state: JobState, live: Live) -> list[str]:
 
 
 def _numbers(live: Live) -> Iterator[str]:
-    if live.nccl_failure:
-        yield (
-            "Gradients cross replicas through host memory, which costs about a second a step for "
-            f"each GB that a rank holds, since NCCL failed its self-test: {live.nccl_failure}."
-        )
     if live.unverified:
         yield f"Gradients are screened, but unverified, since {live.unverified}."
     for lost in live.lost[:MAX_SLOW_HOSTS]:
         latest = max(lost.comparisons, key=lambda each: each.step)
-        yield f"In replica {lost.replica}, {latest.describe()}."
+        what = "weights" if latest.kind == "weights" else "gradient"
+        yield (
+            f"At step {latest.step:,}, the {what} of rank {latest.rank} in replica {lost.replica} "
+            "stood out from its twins', and did not count."
+        )
 
 
 def _notes(
@@ -344,8 +331,6 @@ def _notes(
         found.append(f"{each.host} computes {each.ratio:.2f} times slower than its twins{cost}.")
     if more := slow[MAX_SLOW_HOSTS:]:
         found.append(f"Also slower than their twins: {hostlist.brief(each.host for each in more)}.")
-    if live and live.slow_traffic and state.running:
-        found.append(f"Communication has slowed: {live.slow_traffic}.")
     found += _numbers(live) if live and state.running else []
     if state.job.policy.observe_only:
         found.append("Observe-only: plans are shown, and not carried out.")

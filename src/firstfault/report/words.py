@@ -13,10 +13,6 @@ if TYPE_CHECKING:  # `classify` and `analyze` use this file, and need none of th
     from firstfault.report.models import Cost
 
 ROUGH_SHARE = 0.1  # a margin is shown if it is more than this share of its figure
-AFTER_A_PAUSE = (
-    "Run `firstfault rollout` with `--undo` or `--resume`, or with `--accept` if the gradients "
-    "may differ."
-)
 
 
 def count(number: int, noun: str) -> str:
@@ -86,8 +82,7 @@ def claim_line(verdict: Verdict, broken: Iterable[str] = ()) -> str:
     if origins:
         named = hostlist.brief(origins)
         if verdict.switches:
-            where = "at or below" if verdict.outcome == "ambiguous" else "at"
-            began = f"{where} {', '.join(verdict.switches)}, the switch above {named}"
+            began = f"at {', '.join(verdict.switches)}, the switch above {named}"
         elif verdict.outcome == "ambiguous":
             began = f"at or between {named}" if len(origins) > 1 else f"at or near {named}"
         else:
@@ -104,27 +99,17 @@ def _are(hosts: Collection[str]) -> str:
 
 def plan_line(plan: Plan) -> str:
     """What a plan does, in one sentence."""
-    if plan.rollback:
-        acts = [f"roll back to the checkpoint of step {plan.rollback.step}"]
-        acts += (f"skip batches {first}-{last}" for first, last in plan.rollback.skips)
-    elif plan.scope == "full":
+    if plan.scope == "full":
         # With no checkpoint of ours, an unchanged script may still load one of its own.
         start = f" from the checkpoint of step {plan.restore.step}" if plan.restore else ""
         start += (" or a later one" if start else " from any checkpoint") * plan.or_later
         acts = [f"full restart{start} ({plan.escalation})"]
     else:
-        started = [
-            replica for replica in plan.replicas if replica not in plan.parked + plan.adopted
-        ]
-        acts = [f"{'add' if plan.size else 'restart'} {replicas(started)}"] if started else []
-        if plan.adopted:
-            verb = "switch" if plan.trigger in ("eviction", "rollout") else "restart"
-            acts.append(f"{verb} {replicas(plan.adopted)} as prepared")
+        started = [replica for replica in plan.replicas if replica not in plan.parked]
+        acts = [f"restart {replicas(started)}"] if started else []
     if arrivals := [host for host in plan.moves.values() if host]:
         acts.append(f"bring in {hostlist.brief(arrivals)}")
-    if plan.parked and plan.size:
-        acts.append(f"remove {replicas(plan.parked)}")
-    elif plan.parked:
+    if plan.parked:
         until = "an operator resumes it" if plan.stopped else "a spare arrives"
         acts.append(f"park {replicas(plan.parked)} until {until}")
     return f"epoch {plan.epoch}: {', '.join(acts)}"

@@ -9,7 +9,6 @@ from typing import Annotated, ClassVar, Literal, get_args
 from pydantic import Field, PlainValidator
 
 from firstfault.config.loading import Table
-from firstfault.job.spec import MAX_RANKS
 
 # "launch" is the moment the first rank starts, so that a fault can precede the first step.
 Moment = Literal[
@@ -141,13 +140,6 @@ class SwitchDown(_Fault):
     kind: Literal["switch_down"]
 
 
-class SlowLink(_Fault):
-    """A host's port, or the uplink of a rack or a pod."""
-
-    kind: Literal["slow_link"]
-    factor: float = Field(default=4.0, ge=1, le=1e6)
-
-
 class MgmtPartition(_Fault):
     kind: Literal["mgmt_partition"]
 
@@ -198,39 +190,6 @@ class StaleRejoin(_Fault):
     )  # fmt: skip
 
 
-class Maintenance(_Fault):
-    """No fault at all: an operator evicts the targets, and releases them when it ends."""
-
-    kind: Literal["maintenance"]
-
-
-class Operation(_Fault):
-    """No fault either: an operator asks for it once, and may be refused."""
-
-    target: list[str] = Field(default=[], max_length=0)
-
-    def problems(self) -> Iterator[tuple[str, str]]:
-        yield from super().problems()
-        if self.step_phase:
-            yield "step_phase", "an operator cannot wait for a step's phase"
-
-
-class Resize(Operation):
-    kind: Literal["resize"]
-    replicas: int = Field(ge=1, le=MAX_RANKS)
-
-
-class Rollout(Operation):
-    """The new code computes what the old does. It is undone when this ends."""
-
-    kind: Literal["rollout"]
-
-
-class Rollback(Operation):
-    kind: Literal["rollback"]
-    step: int = Field(ge=1, lt=1 << 62)
-
-
 class CoordCrash(_Fault):
     hits = "coordinators"
 
@@ -259,7 +218,6 @@ _AnyFault = (
     | NicDown | PathBlackhole | SwitchDown | MgmtPartition | ReporterCrash | TelemetryLag
     | ClockStep | BenignError | LogFlood | CommonCause | StaleRejoin | StorageWait
     | WrongNumbers | BadBatch | CoordCrash | CoordStall | CoordPartition
-    | Maintenance | SlowLink | Resize | Rollout | Rollback
 )  # fmt: skip
 KINDS: dict[str, type[Table]] = {
     get_args(table.model_fields["kind"].annotation)[0]: table for table in get_args(_AnyFault)

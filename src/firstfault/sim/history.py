@@ -88,13 +88,6 @@ class Applied(_Observation, frozen=True):
     states: tuple[int, ...]  # a rank's state afterwards
 
 
-class Spoiled(_Observation, frozen=True):
-    """A step that holds a wrong gradient was applied."""
-
-    lineage: int
-    step: int
-
-
 class Repeated(_Observation, frozen=True):
     """A process began the passes of a step that it had begun before."""
 
@@ -214,13 +207,12 @@ class Finished(_Observation, frozen=True):
     mode: Literal["processes", "virtual"]
     rank_processes: int  # operating-system processes that ran the first ranks; 0 in virtual time
     packing: str = ""  # says so, if a process stood for several ranks or agents
-    each_step_s: float = 0.0  # that checks were charged in virtual time, as releases differ in it
 
 
 Observation = (
     Fired | Lifted | Noticed | Started | Exited | Applied | Offered | Spooled | Acked | ReadBack
     | Chosen | Accepted | Coordinator | StaleAct | Disturbed | Starved | Reported | Stages | Trouble
-    | Repeated | Spoiled | Finished | Stopped | Mismatched
+    | Repeated | Finished | Stopped | Mismatched
 )  # fmt: skip
 
 _O = TypeVar("_O", bound=_Observation)

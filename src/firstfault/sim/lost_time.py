@@ -18,11 +18,8 @@ from statistics import fmean, median
 
 from firstfault.config.loading import validate
 from firstfault.sim.checker.run import Run, Step
-from firstfault.sim.history import Finished
-from firstfault.sim.rank.workload import Workload
 from firstfault.sim.scenario import Scenario
 from firstfault.sim.virtual.run import play
-from firstfault.sim.virtual.world import VirtualWorld
 
 MAX_TWIN_RANKS = 256  # two replicas of the 24,576-rank job; such a twin takes seconds
 QUICK_SHARE = 0.1  # of a run's steps; fewer may only be catching up with a step that was late
@@ -35,7 +32,7 @@ class Lag:
         self._run = run
         twin = undisturbed_twin(run.scenario)
         highest = max((step.step for step in run.steps), default=0)
-        self._twin_s = schedule(twin, highest + 1, run.end_s)
+        self._twin_s = _schedule(twin, highest + 1, run.end_s)
         self.overhead_s = self._overhead_s(whole=twin.job.dp == run.job.dp)
         self.normal_step_s = (self._due_s(highest + 1) - self._due_s(1)) / max(highest, 1)
         self._times_s = [step.at_s for step in run.steps]
@@ -65,10 +62,7 @@ class Lag:
         """`whole` says that the twin has every replica of the job."""
         steps = [pair for pair in pairwise(self._run.steps) if pair[1].step > pair[0].step]
         beyond_s = [self._beyond_s(*pair) for pair in steps if _undisturbed(self._run, *pair)]
-        if whole and self._run.virtual:
-            then_s = self._run.history.of(Finished)[0].each_step_s
-            return then_s - Workload(self._run.scenario).each_step_s
-        if not beyond_s:
+        if not beyond_s or (whole and self._run.virtual):
             return 0.0
         timing = self._run.scenario.timing
         if timing.uneven or timing.trace:
@@ -94,9 +88,8 @@ def undisturbed_twin(scenario: Scenario) -> Scenario:
     hands_off = {"sit_out": False, "observe_only": True}
     tables = {"seed": scenario.seed, "job": shape, "policy": hands_off}
     shared = [pause for pause in scenario.pauses if pause.replica is None]
-    charged = {"charged_replicas": scenario.timing.charged_replicas or job.dp}
     same: dict[str, object] = {
-        "timing": scenario.timing.model_copy(update=charged),
+        "timing": scenario.timing,
         "network": scenario.network,
         "pauses": shared,
     }
@@ -104,20 +97,11 @@ def undisturbed_twin(scenario: Scenario) -> Scenario:
     return validate(tables, Scenario).model_copy(update=same)
 
 
-def schedule(twin: Scenario, steps: int, run_s: float) -> list[float]:
+def _schedule(twin: Scenario, steps: int, run_s: float) -> list[float]:
     """When the twin commits each step, from the first. Past its end, steps take `step_s`."""
     # The twin can be the slower of the two, since it waits for replicas that the run dropped.
     twin = twin.model_copy(update={"duration_s": 2 * (run_s + twin.timing.collective_timeout_s)})
-
-    def is_over(world: VirtualWorld) -> bool:
-        if world.observer.step:  # a healthy job needs neither, and they are most of a run's work
-            for host in world.hosts.values():
-                host.kill_agent()
-            for coordinator in world.coordinators.values():
-                coordinator.freeze()
-        return world.observer.step >= steps
-
-    world = play(twin, over=is_over)
+    world = play(twin, over=lambda world: world.observer.step >= steps)
     times_s = [step.at_s for step in Run(twin, world.observer.history).steps] or [0.0]
     missing = range(1, steps - len(times_s) + 1)
     return times_s + [times_s[-1] + more * twin.timing.step_s for more in missing]

@@ -14,16 +14,12 @@ from firstfault.sim import history as seen
 from firstfault.sim.checker import state, stops, verdicts, violations
 from firstfault.sim.checker.numbers import wrong_steps
 from firstfault.sim.checker.run import Judgement, Run, Step, count
-from firstfault.sim.faults import SlowLink, Straggler, WrongNumbers
-from firstfault.sim.goodput import goodput, step_time
 from firstfault.sim.lost_time import Lag
 from firstfault.sim.scenario import Scenario
 
 FORMAT = 1
 FILE_NAME = "outcome.json"
 BUNDLES = "bundles"
-
-_STOP_NOTHING = SlowLink | Straggler | WrongNumbers
 
 
 class FaultSeen(Struct):
@@ -85,8 +81,6 @@ class Cost(Struct):
     normal_step_s: float  # the mean, with no fault
     overhead_s: float  # the part of that which was measured on this run's undisturbed steps
     wrong_steps: int = 0  # in the final state, that hold a wrong number
-    goodput: float | None = None  # see firstfault.sim.goodput
-    overhead: float = 0.0
 
     def summary(self) -> str:
         lost = "no step" if self.lost_s is None else f"survivors lost {self.lost_s:z.3f} s in all"
@@ -176,9 +170,7 @@ def write(scenario: Scenario, history: seen.History, folder: Path) -> Outcome:
 def _verdict(run: Run, lag: Lag, judged: Judgement) -> VerdictSeen:
     verdict = judged.verdict
     real = verdicts.causes(run, judged.at_s)
-    unseen = (hit for hit in run.faults.values() if isinstance(hit.fault, _STOP_NOTHING))
-    hits = (*(hit for hit in unseen if hit.at_s <= judged.at_s), *real)
-    latest = {host: hit for hit in hits for host in hit.targets}
+    latest = {host: hit for hit in real for host in hit.targets}
     answered = [latest[host] for host in verdict.hosts if host in latest] or real[-1:]
     began_s = min((hit.at_s for hit in answered), default=None)
     steps = [] if began_s is None else _incident_steps(run, lag, judged, began_s)
@@ -219,8 +211,7 @@ def _incident_steps(run: Run, lag: Lag, judged: Judgement, began_s: float) -> li
 
 def _cost(run: Run, lag: Lag) -> Cost:
     wrong = (named for judged in run.judgements for named in verdicts.wrongly_named(run, judged))
-    total_s, step = lag.total_s(), step_time(run, lag)
-    share = goodput(run, lag, step)
+    total_s = lag.total_s()
     return Cost(
         lost_s=None if total_s is None else _round(total_s),
         replica_steps_dropped=_dropped(run, run.steps),
@@ -229,8 +220,6 @@ def _cost(run: Run, lag: Lag) -> Cost:
         normal_step_s=_round(lag.normal_step_s),
         overhead_s=_round(lag.overhead_s),
         wrong_steps=wrong_steps(run),
-        goodput=None if share is None else _round(share),
-        overhead=_round(step.overhead),
     )
 
 

@@ -20,7 +20,6 @@ from firstfault.config import loading
 from firstfault.config.job import PolicyTable, ShapeTable, TimingTable
 from firstfault.config.loading import ConfigError, FilePath, Table
 from firstfault.job.spec import Job, Timing
-from firstfault.job.switches import Fabric, Switch, regular
 from firstfault.sim import targets, traces
 from firstfault.sim.faults import (
     CoordPartition,
@@ -89,8 +88,6 @@ class PaceTable(TimingTable):
     trace: FilePath | None = None
     uneven: Share = 0.0  # the standard deviation of the logarithm of a pass's time
     told_step_s: Seconds | None = None  # the site's guess, which the system gets for `step_s`
-    # A small job can stand for a large one, whose costs its ranks then pay.
-    charged_replicas: int | None = Field(default=None, ge=1, le=1 << 20)
 
     def spec(self) -> Timing:
         return replace(super().spec(), step_s=self.told_step_s or self.step_s)
@@ -211,22 +208,11 @@ class Scenario(Table):
         return tuple(f"c{number}" for number in range(self.job.coordinators))
 
     @cached_property
-    def switches(self) -> tuple[Switch, ...]:
-        groups = (self.hosts, self.all_spares)
-        return regular(groups, self.job.hosts_per_rack, self.job.racks_per_pod)
-
-    @cached_property
-    def fabric(self) -> Fabric:
-        return Fabric(self.switches)
-
-    @cached_property
     def racks(self) -> dict[str, tuple[str, ...]]:
-        """The hosts of each rack, and of each pod."""
-        under = {each.name: list[str]() for each in self.switches}
-        for host in (*self.hosts, *self.all_spares):
-            for switch in self.fabric.above(host):
-                under[switch].append(host)
-        return {switch: tuple(hosts) for switch, hosts in under.items()}
+        size = self.job.hosts_per_rack
+        groups = (self.hosts, self.all_spares)
+        racks = [hosts[at : at + size] for hosts in groups for at in range(0, len(hosts), size)]
+        return {f"rack{number}": hosts for number, hosts in enumerate(racks)}
 
     @cached_property
     def recording(self) -> traces.Recording | None:
@@ -234,8 +220,7 @@ class Scenario(Table):
         return traces.read(self.timing.trace) if self.timing.trace else None
 
     def spec(self) -> Job:
-        job = self.job.spec(self.hosts, self.spares, self.timing.spec(), self.policy.spec())
-        return replace(job, switches=self.switches)
+        return self.job.spec(self.hosts, self.spares, self.timing.spec(), self.policy.spec())
 
     def fault(self, fault_id: str) -> Fault:
         return self._faults_by_id[fault_id]

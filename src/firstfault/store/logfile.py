@@ -62,13 +62,13 @@ class Scan(NamedTuple):
         return 1 + zlib.crc32(repr((self.marker, holes)).encode())
 
 
-def scan(path: Path, kind: str, offset: int = 0, max_bytes: int = -1) -> Scan:
+def scan(path: Path, kind: str, offset: int = 0) -> Scan:
     """The good records from `offset` on. It changes nothing, so the file may be in use."""
     offset = max(offset, HEADER_BYTES)
     with path.open("rb") as file:
         header = file.read(HEADER_BYTES)
         file.seek(offset)
-        data = file.read(max_bytes)
+        data = file.read()
     marker = _marker(header, path, kind)
     if not marker:
         # The first record repeats the marker, so one flipped bit here need not cost the file.

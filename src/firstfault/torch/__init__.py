@@ -20,20 +20,10 @@ docs/pytorch.md is the manual. In reading order:
     skeleton       how state is taken apart; checkpoints name this module
 """
 
-from firstfault.torch.checkpoints.origin import StartFrom
 from firstfault.torch.loop.step import Interrupted, Step
 from firstfault.torch.refusal import RefusalError
 from firstfault.torch.state.counts import Counts
 from firstfault.torch.state.streams import Stream
 from firstfault.torch.training import Training, join
 
-__all__ = [
-    "Counts",
-    "Interrupted",
-    "RefusalError",
-    "StartFrom",
-    "Step",
-    "Stream",
-    "Training",
-    "join",
-]
+__all__ = ["Counts", "Interrupted", "RefusalError", "Step", "Stream", "Training", "join"]

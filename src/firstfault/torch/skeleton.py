@@ -181,8 +181,6 @@ def _distributed(mesh: Any, part: torch.Tensor, placements: Any, shape: Any, str
 
 def _is_d(value: object) -> bool:
     """Whether it is a DTensor, which takes a second to import, so only the script does that."""
-    if type(value) in (torch.Tensor, torch.nn.Parameter):
-        return False
     kind = getattr(sys.modules.get("torch.distributed.tensor"), "DTensor", None)
     return kind is not None and isinstance(value, kind)
 

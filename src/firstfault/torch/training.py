@@ -17,27 +17,21 @@ from firstfault.config.cluster import load_config
 from firstfault.job.spec import Job
 from firstfault.rank.rehearsal import CHECKPOINT_STEPS, Scratch
 from firstfault.rank.watch.publisher import publisher
-from firstfault.torch.checkpoints.origin import StartFrom
 from firstfault.torch.checkpoints.saving import Checkpoints
 from firstfault.torch.loop.commit import CommitPoint
-from firstfault.torch.loop.files import Turns
 from firstfault.torch.loop.interlude import Interlude
 from firstfault.torch.loop.lead import Lead
 from firstfault.torch.loop.passage import Passage, Steps
 from firstfault.torch.loop.rehearsal import Rehearsal
 from firstfault.torch.loop.sampler import Sampler
 from firstfault.torch.loop.step import Interrupted, Step
-from firstfault.torch.loop.steps import Style
-from firstfault.torch.loop.work import GlobalBatches
 from firstfault.torch.refusal import RefusalError
 from firstfault.torch.state.streams import Stream
 from firstfault.torch.state.tracked import Stateful
-from firstfault.torch.transport.averaging import Averager
 from firstfault.torch.transport.runtime import Runtime
 from firstfault.torch.transport.world import World
 
 MAX_STEPS = 1 << 62
-MAX_GLOBAL_BATCHES = 1 << 20
 
 T = TypeVar("T")
 
@@ -46,12 +40,10 @@ def join(
     checkpoints: str | os.PathLike[str],
     checkpoint_steps: int = 100,
     keep_checkpoints: int | None = 5,
-    reduce_over: Literal["gloo", "nccl"] = "nccl",  # if they are on a GPU, and it passes its test
-    # torch.float32 takes the error out of sums of 16-bit gradients. It is off because it doubles
-    # their bytes and buckets, and DDP sums in their own type too. Turn it on for such gradients
-    # over NCCL, with more than about 30 replicas. See journal/a-flat-sum.md.
-    sum_dtype: torch.dtype | None = None,
-    start_from: StartFrom | str | os.PathLike[str] | None = None,
+    # "nccl" keeps gradients on the GPU, which real jobs need for speed. It is off because it has
+    # not run on a GPU. Turn it on once `pytest tests/gpu` passes on your hardware. See
+    # journal/the-group-across-replicas.md.
+    reduce_over: Literal["gloo", "nccl"] = "gloo",
 ) -> "Training":
     """Takes the place of `init_process_group`. Every host must be able to reach `checkpoints`."""
     if scratch := Scratch.from_environment():
@@ -60,18 +52,13 @@ def join(
     pause = Interlude.starting(runtime)
     try:
         _check(runtime.job, checkpoint_steps, keep_checkpoints, reduce_over)
-        if sum_dtype not in (None, torch.float32, torch.float64):
-            raise RefusalError(f"sum_dtype must be torch.float32 or float64, not {sum_dtype!r}")
-        root = Path(checkpoints).absolute()
-        start = StartFrom(start_from) if isinstance(start_from, str | os.PathLike) else start_from
-        folder = Checkpoints(root, keep_checkpoints, runtime, start)
+        folder = Checkpoints(Path(checkpoints).absolute(), keep_checkpoints, runtime)
         runtime.position.publish(checkpoint_folder=folder.path_hash)
         runtime.on_view = lambda view: folder.show(view) if runtime.driver.trained else None
         runtime.start()
         watch.send_sections_to(runtime.tracker.long_section)
         world = World(runtime, reduce_over)
-        point = CommitPoint(runtime, checkpoint_steps, Averager(sum_dtype))
-        return Training(runtime, world, root, folder, point, pause, scratch)
+        return Training(runtime, world, folder, checkpoint_steps, pause, scratch)
     except RefusalError as refusal:
         runtime.position.publish(refusal=str(refusal))
         raise
@@ -86,25 +73,15 @@ def _check(job: Job, checkpoint_steps: int, keep_checkpoints: int | None, backen
         raise RefusalError(f"reduce_over must be 'gloo' or 'nccl', not {backend!r}")
     if not job.elastic:
         raise RefusalError("firstfault.torch needs an elastic job: use `firstfault run --elastic`")
-    if job.groups:
+    if job.cp > 1 or job.ep > 1 or job.shard > 1 or job.groups:
         raise RefusalError(
-            "firstfault.torch cannot form job.groups; tie neighbouring replicas with shard or ep, "
-            "and let the script divide their world as it likes"
+            "firstfault.torch needs replicas that share nothing; give a replica's size as tp times "
+            "pp, and let the script divide it as it likes"
         )
 
 
 def _whole(total: float) -> int:
     return math.ceil(min(total, MAX_STEPS))
-
-
-def _style(manual: bool, batches: int | None, seed: int) -> Style:
-    if batches is None:
-        return Style(manual)
-    if isinstance(batches, bool) or not hasattr(batches, "__index__") or batches < 1:
-        raise RefusalError(f"global_batches must be a whole number from 1, not {batches!r}")
-    if batches > MAX_GLOBAL_BATCHES:
-        raise RefusalError(f"global_batches may be at most {MAX_GLOBAL_BATCHES}, not {batches}")
-    return Style(manual, GlobalBatches(int(batches), seed))
 
 
 class Training:
@@ -114,22 +91,20 @@ class Training:
         self,
         runtime: Runtime,
         world: World,
-        root: Path,
         checkpoints: Checkpoints,
-        point: CommitPoint,
+        checkpoint_steps: int,
         pause: Interlude,
         scratch: Scratch | None,
     ) -> None:
         self._runtime, self._scratch = runtime, scratch
-        self.rank, self.replica = runtime.sender.rank, runtime.ties.replica
+        self.rank, self.replica = runtime.sender.rank, runtime.replica
         self.host = runtime.client.assignment.host
         self.stage = runtime.topology.stage(self.rank)
+        self.generation = runtime.sender.generation  # 0 unless this process replaced another
         self.tensor_group, self.pipeline_group = world.tensor_group, world.pipeline_group
-        self.tied_group = world.tied_group
-        self._point = point
+        self._point = CommitPoint(runtime, checkpoint_steps)
         self._passage = Passage(runtime, world, self._point, checkpoints, pause)
-        self._lead = Lead(runtime, self._point, checkpoints, self._passage, root)
-        self.turns: Turns = checkpoints  # by which the integrations fence a framework's files
+        self._lead = Lead(runtime, self._point, checkpoints, self._passage)
         atexit.register(self._passage.exit, os.getpid())
         if scratch:
             rehearsal = Rehearsal(scratch, runtime, self._point, checkpoints)
@@ -137,38 +112,21 @@ class Training:
             atexit.register(rehearsal.at_exit)  # which so runs before that
 
     @property
-    def generation(self) -> int:
-        """0 unless this process replaced another. A prepared one expects the next epoch's."""
-        driver = self._runtime.driver
-        if driver.is_prepared:
-            return driver.latest.epoch + driver.awaits_a_plan
-        return driver.sender.generation
-
-    @property
     def replicas(self) -> int:
-        """As the job began, so that every process works out the same from it."""
         if start := self._passage.start:
             start.knows_replicas = True
-        return self._runtime.first_size * self._runtime.ties.size
-
-    @property
-    def size(self) -> int:
-        """How many replicas the job has now, after any resize."""
-        return self._runtime.size * self._runtime.ties.size
-
-    def forbid_growth(self) -> None:
-        """For a script that has work for only `replicas` replicas."""
-        self._runtime.may_grow = False
+        return self._runtime.job.dp
 
     @property
     def step(self) -> int:
         """Steps applied."""
-        return self._passage.ask_step()
+        loop = self._passage.loop
+        return loop.step if loop else self._point.course.step
 
     @property
     def batches(self) -> int:
         """Batches used, over all replicas."""
-        return self._point.course.batches * self._runtime.ties.size
+        return self._point.course.batches
 
     @property
     def leads(self) -> bool:
@@ -189,23 +147,18 @@ class Training:
         self._passage.streams.append(stream := Stream(loader, on_pass, self.replica))
         return stream
 
-    def steps(
-        self, total: int, manual: bool = False, global_batches: int | None = None, seed: int = 0
-    ) -> Steps:
+    def steps(self, total: int, manual: bool = False) -> Steps:
         """Attempts, until `total` steps are applied or the loop is stopped."""
-        style = _style(manual, global_batches, seed)
-        return Steps(partial(self._passage.steps, _whole(total), style))
+        return Steps(partial(self._passage.steps, _whole(total), manual))
 
-    def begin(self, total: int, global_batches: int | None = None, seed: int = 0) -> Step | None:
+    def begin(self, total: int) -> Step | None:
         """The next attempt of a manual loop, or None once that has ended."""
-        return self._passage.begin(_whole(total), _style(True, global_batches, seed))
+        return self._passage.begin(_whole(total))
 
-    def reduce(
-        self, step: Step, buffers: Iterable[torch.Tensor] = (), sums: Iterable[torch.Tensor] = ()
-    ) -> bool:
+    def reduce(self, step: Step, buffers: Iterable[torch.Tensor] = ()) -> bool:
         """Returns whether the step is decided. If not, do no update, and begin again."""
         with suppress(Interrupted):
-            step.reduce(buffers, sums)
+            step.reduce(buffers)
         if step.dropped or step.is_warm_up:
             step.end()
         return not step.ended
@@ -217,7 +170,7 @@ class Training:
     def stop(self) -> None:
         """Makes the next step that is decided the loop's last, in every replica."""
         if loop := self._passage.loop:
-            loop.passes.stop()
+            loop.stop()
         elif self._passage.is_in_step:
             self._point.is_to_stop = True
 
@@ -244,7 +197,7 @@ class Training:
             for name, value in metrics.items()
         }
         loop = self._passage.loop
-        (loop.passes.share if loop else self._point.metrics.update)(values)
+        (loop.share if loop else self._point.metrics.update)(values)
 
     def write(self, path: str | os.PathLike[str], write: Callable[[BinaryIO], object]) -> bool:
         """Returns once one replica has written the file, and whether this rank did."""

@@ -61,7 +61,6 @@ class Connection(asyncio.Protocol):
         self.peer = Peer("host", "")  # known once it is open
         self.open = False
         self.writable = False
-        self.body = b""  # of the message that is being delivered
         self._owner, self._me, self._gate = owner, me, gate
         self._deliver = owner.deliver
         self._loop = asyncio.get_running_loop()
@@ -161,9 +160,7 @@ class Connection(asyncio.Protocol):
         if not self.open:
             self._greet(message)
         elif self._gate is None or self._gate(self.peer, False):
-            self.body = body
             self._deliver(self, message)
-            self.body = b""
 
     def _greet(self, hello: Hello) -> None:
         peer = Peer(hello.role, hello.name)

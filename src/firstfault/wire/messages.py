@@ -12,17 +12,14 @@ from msgspec.structs import replace
 from firstfault.evidence.clock import Setting
 from firstfault.evidence.comparisons import Comparison
 from firstfault.evidence.events import Lane
-from firstfault.evidence.links import Waited
 from firstfault.evidence.positions import Probe
 from firstfault.job import hostlist
 from firstfault.job.diagnosis import Test, TestResult
-from firstfault.job.rollback import Kept
-from firstfault.job.spec import Data, Job
-from firstfault.job.view import Checkpoint, Readiness, View
+from firstfault.job.spec import Job
+from firstfault.job.view import Checkpoint, View
 
 PAST_STEP = 1 << 30
 MAX_UNRESOLVED = 256
-QUICK_STEP_S = 0.05  # no heartbeat is sent for the start of a step that is shorter
 
 # The least advanced of a replica's ranks on one host. "training" means that each has applied
 # a step with the others since it was last admitted; "down", that one has crashed or is lost.
@@ -45,8 +42,6 @@ class Late(Struct, frozen=True, array_like=True, gc=False):
     for_s: float  # less what it declared in advance, and any time that the agent was paused
     needed_s: float | None  # by its own history; None until it has been through a whole step
     channel: str = ""  # of the operation that it is in, if inside its replica or forming a group
-    name: str = ""  # of that operation, if across replicas, so that twins can be seen to disagree
-    familiar: bool = True  # it has completed such an operation there before
 
 
 class Lull(Struct, frozen=True, array_like=True, gc=False):
@@ -86,16 +81,6 @@ class Duty(Struct, frozen=True, array_like=True, gc=False):
     has_stopped: bool = False  # one of them no longer counts as moving, and is in no operation
     has_ended: bool = False  # every one of their processes is gone
     restart: str = ""  # why one of them asks that its replica start again, with nobody blamed
-    waited: Waited | None = None  # the least that any of them did, of each kind
-    pass_s: float = 0.0  # the longest spell of computing in their latest steps
-
-
-class Successor(Struct, frozen=True, array_like=True, gc=False):
-    """The prepared processes on one host."""
-
-    ticket: int
-    readiness: Readiness
-    error: str = ""  # of one that has failed, if it gave any
 
 
 class Overheard(Struct, frozen=True, array_like=True, gc=False):
@@ -147,14 +132,10 @@ class Heartbeat(Struct, frozen=True, array_like=True, gc=False, tag="heartbeat")
     comparisons: tuple[Comparison, ...] = ()  # the latest that its ranks have lost to their twins
     unverified: str = ""  # why its ranks cannot be compared with those
     stuck: tuple[str, ...] = ()  # hosts that have acknowledged nothing of its ranks' for a while
-    successor: Successor | None = None  # if it is a reserved spare
-    kept: Kept | None = None  # checkpoints
-    data: Data = ""  # how its ranks find their samples
-    nccl_failure: str = ""  # why NCCL failed its ranks' self-test
 
 
 class PackedJob(Struct, frozen=True, array_like=True):
-    """Every host is sent the list of all hosts, so it travels as a hostlist, with no switches."""
+    """Every host is sent the list of all hosts, so it travels as a hostlist."""
 
     shape: Job
     hosts: str
@@ -163,7 +144,7 @@ class PackedJob(Struct, frozen=True, array_like=True):
     @classmethod
     def of(cls, job: Job) -> Self:
         lists = map(hostlist.compress, (job.hosts, job.spares))
-        return cls(replace(job, hosts=(), spares=(), switches=()), *lists)
+        return cls(replace(job, hosts=(), spares=()), *lists)
 
     def unpack(self) -> Job:
         return replace(self.shape, hosts=_expand(self.hosts), spares=_expand(self.spares))
@@ -174,8 +155,7 @@ def _expand(hosts: str) -> tuple[str, ...]:
     return tuple(hostlist.expand(hosts))
 
 
-# Of a view. Within a lineage no key is removed.
-GROWING = ("moved", "generations", "returned", "tickets")
+GROWING = ("moved", "generations", "returned")  # of a view; within a lineage no key is removed
 
 
 class Orders(Struct, frozen=True, array_like=True, gc=False, tag="orders"):

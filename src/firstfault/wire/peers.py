@@ -2,7 +2,6 @@
 
 import ipaddress
 import re
-from functools import lru_cache
 from typing import Literal, NamedTuple
 
 PeerRole = Literal["coordinator", "host"]
@@ -34,7 +33,6 @@ def parse_address(text: str, default_port: int) -> Address:
     return Address(match[1] or match[2], port)
 
 
-@lru_cache(maxsize=4096)
 def is_ip_address(host: str) -> bool:
     try:
         ipaddress.ip_address(host)
@@ -43,7 +41,6 @@ def is_ip_address(host: str) -> bool:
     return True
 
 
-@lru_cache(maxsize=4096)
 def is_loopback(host: str) -> bool:
     """Names are not looked up: what one resolves to can change after the check."""
     return host == "localhost" or (is_ip_address(host) and ipaddress.ip_address(host).is_loopback)

@@ -74,8 +74,6 @@ def client_context(folder: Path, me: Peer) -> ssl.SSLContext:
 def _context(protocol: "ssl._SSLMethod", folder: Path, me: Peer) -> ssl.SSLContext:
     context = ssl.SSLContext(protocol)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
-    # As strong as the certificates. Some systems prefer P-384, which triples a handshake's cost.
-    context.set_ecdh_curve("prime256v1")
     context.check_hostname = False
     context.verify_mode = ssl.CERT_REQUIRED
     for path, use in (

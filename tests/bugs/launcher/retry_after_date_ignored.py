@@ -39,7 +39,7 @@ def show(bench):
     bench.write("s0.kmsg", XID_79 + "\n")
     need("the webhook is delivered", lambda: posts and posts[-1] > posts[0] + 19)
     times = [round(each - posts[0]) for each in posts]
-    return any(0 < each < 19 for each in times), f"it was called at {times} s"
+    return len(posts) > 2, f"it was called at {times} s"
 
 
 main(show)

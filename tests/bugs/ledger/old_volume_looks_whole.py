@@ -10,19 +10,9 @@ data directory is renamed back (--link: a symbolic link points back). A plain `r
 import json
 import sys
 
-import msgspec
 from common import CONTROL, THREE, main, must, need, recovers, show
 
-from firstfault.coordinator import served_lives
-from firstfault.store.logfile import read_records
-
 LINK = "--link" in sys.argv
-
-
-def life_of_c1(data):
-    """As that disk records it. A peer writes it down a moment after c1 is healthy."""
-    *_, latest = read_records(data / served_lives.FILE, served_lives.KIND)
-    return msgspec.msgpack.decode(latest).get("c1")
 
 
 def scenario(rig):
@@ -47,7 +37,6 @@ def scenario(rig):
     swap(old, new)
     rig.start("c1")
     rig.await_health()
-    need(lambda: life_of_c1(rig.dir / "c0") == life_of_c1(volume / "c1"), 60, "c0 to know of it")
     rig.kill("c0")
     must(rig, "pause", at="c1", reason="only-c1-and-c2-know")
     rig.kill("c1", "c2")

@@ -3,7 +3,6 @@
 Each of four epochs takes ten steps from where it begins, and then halves the rate. The job is stopped in the
 second. Whether it resumes rightly depends on how the line that reads `job.step` is spelled.
 By default it is `first, began = job.step, time.time()`, and with no `job.phases` the job goes back to epoch 0.
-That script is refused, so it is mended as the refusal says, and must go on from the refusal's checkpoint.
 --phases: the same under `job.phases`, where the second epoch gets 14 steps.
 --control: the line is `first = job.step`.
 """
@@ -36,21 +35,14 @@ def show(site):
     def rows():
         return text(site.dir / "rows").splitlines()
 
-    def has_ended():
-        return status(site).get("condition") == "ended"
-
     (site.dir / "train.py").write_text(SCRIPT)
     site.start("c0", *HOSTS)
-    site.need("the first epoch's end", lambda: len(rows()) > 10 or has_ended())
-    if "--phases" not in sys.argv and "second loop outside" in status(site)["headline"]:
-        (site.dir / "train.py").write_text(SCRIPT.replace("in range(4)", "in job.phases(range(4))"))
-        site.must("start", "--wait", 0)
     site.need("the second epoch", lambda: len(rows()) >= 13)
     site.stop_job()
     stopped = len(rows())
     (site.dir / "resumed").touch()
     site.must("start", "--wait", 0)
-    site.need("the job ends", has_ended)
+    site.need("the job ends", lambda: status(site).get("condition") == "ended")
     wanted = [f"{epoch} {0.08 / 2**epoch}" for epoch in range(4) for _ in range(10)]
     epochs = "".join(row[0] for row in rows())
     return rows() != wanted, (

@@ -10,14 +10,10 @@ from kit import DOWN, UP, main, until  # isort: skip
 
 
 def scenario(s, control):
-    def flaky():  # each cut also gets an early verdict, which closes as resumed
-        findings = (f for r in s.records("Ruling") for f in r["verdict"]["findings"])
-        return [host for f in findings if f["trouble"] == "flaky" for host in f["hosts"]]
-
     s.build(n=1, dp=3, pp=1, spares=1, timeout=30).up()
     for _ in range(6):
         time.sleep(4)
-        if flaky():
+        if s.named():
             break
         s.kernel("h1", *[DOWN] * control)
         s.isolate("blip", ["h1"], "train")
@@ -27,9 +23,8 @@ def scenario(s, control):
         s.need(s.whole(60), "the replica did not come back")
     outs = [r["reason"] for r in s.records("SitOut") if r["hosts"] == ["h1"]]
     s.need(len(outs) >= 4, "it sat out too seldom")
-    named = until(flaky, 10)
-    wrong = not named or set(s.named()) != {"h1"}
-    return wrong, f"{len(outs)} sit-outs, flaky {named}, named {s.named()}; {s.brief()}"
+    named = until(s.named, 10)
+    return not named, f"{len(outs)} sit-outs, named {named}; {s.brief()}"
 
 
 main(scenario)

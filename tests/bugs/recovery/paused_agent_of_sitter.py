@@ -11,14 +11,14 @@ from site_kit import main, until
 
 def scenario(s, control):
     s.build(dp=3, pp=2, spares=3).up()
-    s.cut("path", ["h0"], ["h4"], "train")
+    s.cut("path", ["h2"], ["h4"], "train")
     time.sleep(0.5)
     s.signal([] if control else [s.procs["h5"].pid], signal.SIGSTOP)
     s.need(until(s.named, 50), "no verdict")
     time.sleep(8)
     return (
         "h5" in s.named(),
-        f"the path h0-h4 is dead; the verdicts name {s.named()}; set aside: {s.aside()}",
+        f"the path h2-h4 is dead; the verdicts name {s.named()}; set aside: {s.aside()}",
     )
 
 

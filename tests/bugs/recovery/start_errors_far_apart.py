@@ -7,19 +7,17 @@ With --full, an operator restarts the job instead, another rank meets the error 
 whole job is held. --control: the three errors differ.
 
 With --hang, two spares each hang in their first pass, with training between. The second is taken
-for the job's own hang, so the first is cleared. Its control has them hang once they train.
+for the job's own hang, so the first leaves quarantine. Its control has them hang once they train.
 """
 
 import signal
 import sys
 
-from kit import LONG_DIAGNOSIS, main, now, until  # isort: skip
-
-START_UP_S = 300  # which a warm-up may take
+from kit import main, now, until  # isort: skip
 
 
 def hangs(s, control):
-    s.build(n=1, dp=3, pp=1, spares=6, resync=15, agent=LONG_DIAGNOSIS).up()
+    s.build(n=1, dp=3, pp=1, spares=6, resync=15).up()
     hung = []
     for _ in range(2):
         began = now()
@@ -29,8 +27,7 @@ def hangs(s, control):
         s.need(not control or s.whole(60), "the job is not whole")
         hung.append(s.holders()[1])
         s.order(hung[-1], "sleep", s=1e5, new=True)
-        within_s = 120 if control else START_UP_S + 60
-        s.need(until(lambda t=began: s.plans(t)[1:], within_s, 0.02), "the hang got no plan")
+        s.need(until(lambda t=began: s.plans(t)[1:], 120, 0.02), "the hang got no plan")
         s.unorder(hung[-1])
         s.need(s.whole(60), "the job is not whole")
     return set(hung) != s.aside().keys(), f"{hung} hung; aside {s.aside()}; {s.brief()}"
@@ -57,4 +54,4 @@ def scenario(s, control):
     return not s.whole(75), s.brief()
 
 
-main(scenario, 830 if "--hang" in sys.argv else 400)
+main(scenario)

@@ -39,11 +39,7 @@ def flap(s, control):
     s.say("the link is up")
     s.whole(30)
     time.sleep(3)
-    # A port that is really down is named early, which must cost its host nothing.
-    findings = [each for r in s.records("Ruling") for each in r["verdict"]["findings"]]
-    is_early = all(each["early"] and each["hosts"] == ["h1"] for each in findings)
-    has_cost = s.records("Lasted") or s.plans() or s.aside()
-    return has_cost or not is_early, f"{rules(s)}; aside {s.aside()}; {s.brief()}"
+    return s.named(), f"{rules(s)}; aside {s.aside()}; {s.brief()}"
 
 
 def start(s, control):

@@ -19,7 +19,7 @@ def scenario(s, control):
     t = now()
     s.order("all", "await", path=str(go), when="import", new=True)
     if "--replacement" in sys.argv:
-        s.need(s.cli("evict", "h0", "--now", "--yes", "--wait", "0")[0] in (0, 5), "no eviction")
+        s.need(s.cli("evict", "h0", "--yes", "--wait", "0")[0] in (0, 5), "no eviction")
         s.need(until(s.plans, 30), "no plan")
         host = s.holders()[0]
     else:

@@ -22,22 +22,11 @@ def scenario(s, control):
     until(lambda: s.records("SitOut"), 70) if late else time.sleep(5)
     s.heal("blip")
     (s.root / "go").touch()
-
-    def blamed():  # the cut itself may get an early verdict, which is true and costs nothing
-        findings = (f for r in s.records("Ruling") for f in r["verdict"]["findings"] if f["hosts"])
-        true = None if control or late else ("unreachable_host", ["h3"], True)
-        return s.plans() or [f for f in findings if (f["rule"], f["hosts"], f["early"]) != true]
-
-    def all_resumed():
-        dismissed = {number for r in s.records("Dismiss") for number in r["incidents"]}
-        rulings = enumerate(s.records("Ruling"), 1)
-        return all(number in dismissed for number, r in rulings if r["verdict"]["hosts"])
-
-    whole = until(lambda: s.whole(1) or blamed(), 100) is True
+    whole, status = until(lambda: s.whole(1) or s.named(), 100) is True, s.status()
     verdicts = [r["verdict"]["summary"] for r in s.records("Ruling")]
     return (
-        not whole or not until(all_resumed, 10) or blamed(),
-        f"whole: {whole}; verdicts: {verdicts}; status: {s.brief()}",
+        not whole,
+        f"whole: {whole}; {status['headline']!r} at step {status['step']}; verdicts: {verdicts}; attention: {status['attention']}",
     )
 
 

@@ -30,8 +30,8 @@ script("""
             if job.replica == 1 and used == 10 and not CONTROL and once("pause"):
                 freeze(4)
         if step.committed:
-            used += job.replica in step.members
-            if job.replica == 1 and 1 in step.members:
+            used += 1
+            if job.replica == 1:
                 note(items=items)
                 job.share(used=used)
             if step.shared.get("used", 0) >= 20:

@@ -31,7 +31,7 @@ script("""
                 stream.length = 128 + step.number
             item = next(items)
             if job.replica == 1 and step.number == 10 and once("pause"):
-                freeze(5, until="grep -q 'sits out' run-1/output")
+                freeze(5)
             loss_of(model, item).backward()
             time.sleep(0.2)
         if step.committed and job.replica in step.members:

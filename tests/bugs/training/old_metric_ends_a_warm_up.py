@@ -13,7 +13,7 @@ script("""
     optimizer = torch.optim.SGD(model.parameters(), 0.01)
     job.track(model, optimizer, counts)
     is_a_rerun = os.environ["RUN"] == "2"
-    for step in job.steps(10_000 if is_a_rerun else 20, manual=True):
+    for step in job.steps(600 if is_a_rerun else 20, manual=True):
         with step:
             loss_of(model, step.batch).backward()
             time.sleep(0.05)

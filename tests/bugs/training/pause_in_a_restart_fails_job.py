@@ -11,7 +11,7 @@ script("""
     job = firstfault.torch.join("checkpoints", 3, keep_checkpoints=None if CONTROL else 5)
     if job.generation and job.replica == 1 and once("pause"):
         time.sleep(1)
-        freeze(15, until="test 0$(grep -sc alone notes) -gt 20")
+        freeze(15)
     model = build()
     job.track(model, torch.optim.SGD(model.parameters(), 0.01))
     for step in job.steps(10_000):

@@ -23,10 +23,10 @@ script("""
             if job.replica == 1 and used == 10 and not CONTROL and once("pause"):
                 freeze(4)
         if step.committed:
-            used += job.replica in step.members
+            used += 1
             if job.step == 5:
                 print(sum(len(each) for each in for_scores))
-            if job.replica == 1 and 1 in step.members:
+            if job.replica == 1:
                 note(items=items)
                 job.share(used=used)
             if step.shared.get("used", 0) >= 20:

@@ -36,13 +36,12 @@ script("""
 
     job = firstfault.torch.join("checkpoints", checkpoint_steps=5)
     model, data = build(), make()
-    model.tally = nn.Parameter(torch.zeros(10_000))  # each item of replica 1 has its own weight
     job.track(model, torch.optim.SGD(model.parameters(), 0.01), own=[data])
     batches = iter(data)
     for step in job.steps(10_000):
         with step:
             item = int(next(batches))
-            (loss_of(model, 2 * item + job.replica) + job.replica * model.tally[item]).backward()
+            loss_of(model, 2 * item + job.replica).backward()
             time.sleep(0.05)
             if job.replica == 1 and step.number == 12 and once("fault"):
                 if "--restart" in flags:
@@ -55,15 +54,9 @@ script("""
                 note(step=step.number, item=item)
             if step.number > 15 and len(step.members) == 2:
                 break
-    note(times=(model.tally / -0.005).round().int().tolist()[:200])
 """)
 run = Run("--local-hosts=2", "--spares=1", FLAGS=" ".join(sys.argv[1:]), limit_s=120)
 by_step = {each["step"]: each["item"] for each in notes("item")}  # after any rollback
 read = [by_step[step] for step in sorted(by_step)]
 need(run.status == 0 and len(read) > 12, "the job did not finish", run)
-times = notes("times")[-1]["times"]
-trained = times[: times.index(0)] if 0 in times else times
-conclude(
-    read != list(range(len(read))) or set(trained) != {1} or any(times[len(trained) :]),
-    f"exit 0; from item 8 it read {read[8:]}, and the weights hold each {times[8:30]} times",
-)
+conclude(read != list(range(len(read))), f"exit 0; from item 8 it read {read[8:]}")

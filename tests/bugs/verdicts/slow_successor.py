@@ -4,7 +4,7 @@ and the first host, which is still slow, is released into the pool.
 With --control a host in another place turns slow instead.
 """
 
-from rig import CONTROL, LONG_DIAGNOSIS, Rig, main
+from rig import CONTROL, Rig, main
 
 
 def story(rig):
@@ -19,9 +19,9 @@ def story(rig):
     )
     standing = rig.host("h1")["standing"]
     return (
-        not named or standing != "suspect",
+        not named or standing != "quarantined",
         f"{second} named: {bool(named)}; h1 is {standing}",
     )
 
 
-main(Rig(22800, spares=2, policy={"swap": "root"}, agent=LONG_DIAGNOSIS), story)
+main(Rig(22800, spares=2, policy={"swap": "root"}), story)

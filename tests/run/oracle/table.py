@@ -43,8 +43,6 @@ ENDINGS = {
     "segfaults": "os.kill(os.getpid(), signal.SIGSEGV)",
     "aborts": "os.abort()",
 }
-# An error that no other rank gets past is judged only at the stall limit, which is 50 s by default.
-SOONER = ("--collective-timeout=10",)
 WHO = ("first", "middle", "last")
 WHEN = ("before", "during", "after")
 
@@ -65,7 +63,6 @@ def ending(how, who, when, nodes):
         int(fails or when == "during"),
         body + "leave('done')",
         group,
-        own_flags=SOONER if when == "before" and fails and how.startswith("exits") else (),
         nodes=nodes,
         ranks_per_node=3 if nodes == 1 else 2,
     )
@@ -143,7 +140,6 @@ CHILDREN = [
         "only_the_children_of_ranks_that_are_ended_go_with_them",
         1,
         "start_child()\nmeet()\nif RANK == 0:\n    sys.exit(3)\nstay()",
-        own_flags=SOONER,
     ),
     Row(
         "a_child_in_its_own_session_outlives_a_signal",
@@ -162,7 +158,6 @@ RESTARTS = [
             int(allowed < 2),
             FAILS_TWICE.format(f"if RANK == 1: {ENDINGS[how]}"),
             flags=(f"--max-restarts={allowed}",),
-            own_flags=SOONER if how == "raises" else (),
             lives=min(allowed, 2) + 1,
         )
         for how, allowed in (("raises", 1), ("is_killed", 2), ("is_terminated", 3))

@@ -5,7 +5,7 @@ import subprocess
 import pytest
 
 from firstfault.cli.run.local import free_ports
-from tests.run.conftest import PATIENCE_S, needs_torch, script, until
+from tests.run.conftest import PATIENCE_S, needs_torch, script
 from tests.run.oracle.table import LEAVE
 from tests.run.oracle.test_against_torchrun import FIRSTFAULT, TORCHRUN
 
@@ -23,14 +23,11 @@ while len(glob.glob("met *")) < int(sys.argv[2]):
 
 @pytest.fixture
 def finish(tmp_path):
-    def finish(*commands, ends_well=True):
+    def finish(*commands):
         script(tmp_path, MEETS + LEAVE)
         started = [subprocess.Popen(command, cwd=tmp_path) for command in commands]
         try:
-            if ends_well:
-                assert [each.wait(2 * PATIENCE_S) for each in started] == [0] * len(started)
-            else:
-                until(lambda: len(list(tmp_path.glob("met *"))) == 4)
+            assert [each.wait(2 * PATIENCE_S) for each in started] == [0] * len(started)
         finally:
             for each in started:
                 each.terminate()
@@ -50,6 +47,4 @@ def test_jobs_run_back_to_back(finish):
 def test_jobs_with_their_own_ids_share_an_endpoint(launcher, finish):
     flags = "--nnodes=2", "--rdzv-backend=c10d", f"--rdzv-endpoint=127.0.0.1:{free_ports(1)}"
     flags += "--local-addr=127.0.0.1", "--log-dir=logs"
-    commands = ((*launcher, *flags, f"--rdzv-id={job}", "train.py", job, "4") for job in "ABAB")
-    # One torchrun serves the endpoint, and the other job fails if that one happens to end first.
-    finish(*commands, ends_well=launcher == FIRSTFAULT)
+    finish(*((*launcher, *flags, f"--rdzv-id={job}", "train.py", job, "4") for job in "ABAB"))

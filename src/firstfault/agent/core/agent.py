@@ -153,7 +153,7 @@ class Agent:
         running = (process for process in held if not process.ended and not process.missing)
         return Memory(
             job=self._job,
-            started=tuple(Started(*p.key, stopping=True) for p in running),
+            started=tuple(Started(p.rank, p.generation, stopping=True) for p in running),
             ports_down_at_s=self._ports.down_at_s,
             ledger=ledger,
         )
@@ -270,7 +270,7 @@ class Agent:
             if published.view > self._reporter.view:
                 self._reporter.look(now.mono_s)
         if epoch is None:
-            epoch = process.progress.epoch if process else max(source[1], 0)
+            epoch = process.progress.epoch if process else source[1]
         live = process if process and not process.stopping else None
         self._triage.read_rank(lines, source[0], live, epoch, now, untroubled)
         return self._leave(now)
@@ -288,8 +288,6 @@ class Agent:
         if process and not process.ended:
             if process.stopping:
                 self._supervisor.forget(process)
-            elif process.is_prepared:  # it is judged only if a plan adopts it all the same
-                process.ended, process.exit_code, self._supervisor.changed = "failed", code, True
             else:
                 self._judge(process, code, now)
             if self._settings.checks_health and self.idle:
@@ -398,15 +396,13 @@ class Agent:
             if orders.job is None:
                 return False  # the next heartbeat tells the sender that the job is needed
             self._set_job(orders.job.unpack())
-        if self._job and (grown := orders.view.sized(self._job)) is not self._job:
-            self._set_job(grown)
         released, is_first = self.is_released_by(orders), self._recorder.slot == 0
         if any(p.generation < orders.view.generation(p.replica) for p in self._supervisor.current):
             self._reporter.record_last_positions(self._view.epoch, now)
         self._pulse.ledger, self._pulse.mark = orders.ledger, orders.mark
         self._supervisor.changed = True  # only a slot that is remembered can show a restore
         if orders.view.lineage != self._view.lineage:
-            self._pulse.checkpoint, self._pulse.checkpoint_folder, self._pulse.kept = None, 0, None
+            self._pulse.checkpoint, self._pulse.checkpoint_folder = None, 0
         self._orders, self._view, self._recorder.slot = orders, orders.view, orders.slot
         if self._job and (not held or held.view != orders.view or held.begun != orders.begun):
             self._out.append(Announce(self._job, orders.view))
@@ -436,8 +432,6 @@ class Agent:
         may_skip = self._passed_check is None and self._has_run >= self._orders.view.first_epoch
         is_checked = bool(self._passed_check) or may_skip or not self.idle
         may_start = is_checked and self._job.code in ("", self._settings.code)
-        for process in self._supervisor.give_generations(self._orders.view, now.mono_s):
-            self._judge(process, process.exit_code, now)
         effects, lost = self._supervisor.obey(self._job, self._orders, may_start, now.mono_s)
         self._note_running()
         if lost:
@@ -464,7 +458,7 @@ class Agent:
     def _judge(self, process: Process, code: int | None, now: Now) -> None:
         self._reporter.look(now.mono_s)
         elastic = bool(self._job and self._job.elastic)
-        if code == 0 and process.key in self._from_first_release:
+        if code == 0 and (process.rank, process.generation) in self._from_first_release:
             elastic = False  # like an unchanged script, it has only its status to speak for it
         ending = judge(
             Exit(

@@ -114,12 +114,11 @@ class Gauge(Struct, frozen=True, array_like=True):
 
 class Started(Struct, frozen=True, array_like=True):
     rank: int
-    generation: int  # or the ticket that it was started with
+    generation: int
     ended: RankState | None = None  # how, once its exit has been judged
     stopping: bool = False
     moved_at_s: float | None = None  # by then, so that a successor does not time it afresh
     said: Said | None = None
-    given: int | None = None  # the generation that a plan has given it since
 
 
 class Memory(Struct, frozen=True, kw_only=True):

@@ -1,13 +1,13 @@
 """The hosts that this host's ranks exchange data with."""
 
 from firstfault.job.spec import Job
+from firstfault.job.topology import Topology
 from firstfault.job.view import View
-from firstfault.job.worlds import Worlds
 
 
 def partners(job: Job, view: View, place: int) -> tuple[list[str], list[str]]:
     """The other hosts of its replicas, and those of its twins. Each list begins with the next."""
-    topology = Worlds(job).topology
+    topology = Topology(job)
     inside = {
         each for replica in topology.replicas_at(place) for each in topology.places_of(replica)
     }

@@ -1,21 +1,15 @@
 """One rank's process, as its agent knows it."""
 
-from math import inf
-
 from firstfault.agent.core.contract import Wait
 from firstfault.agent.core.last_words import LastWords
 from firstfault.evidence.positions import RankState
-from firstfault.job.view import is_ticket
 from firstfault.rank.progress import Progress
 
 
 class Process:
     def __init__(self, rank: int, generation: int, replica: int, progress: Progress) -> None:
         self.rank = rank
-        self.key = rank, generation  # as it was started, which is how its shell knows it
-        self.generation = generation  # a prepared one has its ticket, until a plan adopts it
-        self.adopted_at_s = -inf
-        self.exit_code: int | None = None  # kept only if it ended while it was prepared
+        self.generation = generation
         self.replica = replica
         self.progress = progress
         self.ended: RankState | None = None
@@ -37,10 +31,6 @@ class Process:
             took_s = (now.stepped_at_s - at_s) / (now.step - step) if 0 < step < now.step else 0.0
             self._stepped = now.step, now.stepped_at_s, took_s
         return self._stepped[2]
-
-    @property
-    def is_prepared(self) -> bool:
-        return is_ticket(self.generation)
 
     @property
     def state(self) -> RankState:

@@ -7,15 +7,12 @@ from msgspec.structs import replace
 from firstfault.agent.core.contract import Effect, Settings
 from firstfault.agent.core.handshakes import Handshaker
 from firstfault.agent.core.ports import Ports
-from firstfault.agent.core.prepared import boundaries
 from firstfault.agent.core.probes import MAX_TARGETS, Prober
 from firstfault.agent.core.recorder import Recorder
 from firstfault.agent.core.supervisor import Supervisor
 from firstfault.agent.core.vitals import Vitals
 from firstfault.effects import Broadcast, Now
 from firstfault.job.diagnosis import TestResult
-from firstfault.job.rollback import Kept, later
-from firstfault.job.spec import joint_data
 from firstfault.job.view import Checkpoint
 from firstfault.wire.messages import Duty, Heartbeat, Orders, Overheard, Untold
 
@@ -50,7 +47,6 @@ class Pulse:
         self.ledger = self.mark = 0
         self.checkpoint: Checkpoint | None = None  # outlasts the ranks that published it
         self.checkpoint_folder = 0
-        self.kept: Kept | None = None  # outlasts them too
         self.broken = self.leaving = False
         self.untold: Untold = ""
         self.unwell = ""
@@ -81,11 +77,7 @@ class Pulse:
         refusal = max([process.progress.refusal for process in supervisor.current], default="")
         current = [process.progress for process in supervisor.current]
         lost = tuple([each for at in current for each in at.comparisons])
-        successor, steps = None, []
-        if supervisor.view.prepared:
-            successor, steps = supervisor.successor(now_s), boundaries(duties, supervisor.view)
-        of_the_host = healthy, self.broken, self.leaving, self.tested
-        standing = (of_the_host, begun, phases, refusal, lost, successor, steps)
+        standing = (healthy, self.broken, self.leaving, begun, phases, refusal, self.tested, lost)
         is_news = standing != self._standing or self._unreached != self._told_unreached
         if now_s < self.due_at_s and not is_news and not self._vitals.has_news:
             return []
@@ -97,7 +89,7 @@ class Pulse:
             max([at.checkpoint_folder for at in published], default=0) or self.checkpoint_folder
         )
         for process in supervisor.current:  # any other may be of another ledger
-            found, self.kept = process.progress.checkpoint, later(process.progress.kept, self.kept)
+            found = process.progress.checkpoint
             if found and (self.checkpoint is None or found > self.checkpoint):
                 self.checkpoint, self.checkpoint_folder, supervisor.changed = found, folder, True
         checkpoints = filter(None, (self.checkpoint, *(at.checkpoint for at in published)))
@@ -121,14 +113,11 @@ class Pulse:
             checkpoint_trouble=max([at.checkpoint_trouble for at in published], default=""),
             refusal=refusal,
             checkpoint_folder=folder,
-            kept=self.kept,
-            data=joint_data([at.data for at in current]),
             untold=self.untold,
             unwell=self.unwell,
             stuck=self.stuck,
             comparisons=lost,
             unverified=max([at.unverified for at in current], default=""),
-            nccl_failure=max([at.nccl_failure for at in current], default=""),
             tested=self.tested,
             unplugged=bool(self._ports.down_at_s),
             probes=self._prober.results(now_s, with_checks=True),
@@ -141,12 +130,10 @@ class Pulse:
             wall_ns=now.wall_ns,
             setting=self._recorder.setting(now),
             epoch=self._recorder.epoch,
-            successor=successor,
         )
-        heartbeat = self._numbered_if_calm(heartbeat, is_moving=bool(steps))
-        return [Broadcast(self._recorder.coordinators, heartbeat)]
+        return [Broadcast(self._recorder.coordinators, self._numbered_if_calm(heartbeat))]
 
-    def _numbered_if_calm(self, beat: Heartbeat, is_moving: bool) -> Heartbeat:
+    def _numbered_if_calm(self, beat: Heartbeat) -> Heartbeat:
         """So that a coordinator can see at a glance that there is nothing new in it."""
         before, self._calm = self._calm, None
         of_others = (
@@ -156,7 +143,7 @@ class Pulse:
             duty.moving and duty.phase != "down" and not (duty.late or duty.restart)
             for duty in beat.duties
         )
-        if is_moving or of_others or beat.unplugged or beat.refusal or not all_move:
+        if of_others or beat.unplugged or beat.refusal or not all_move:
             return beat
         self._calm = replace(
             beat, errors=0, wall_ns=0, duties=tuple(map(_less_counters, beat.duties))

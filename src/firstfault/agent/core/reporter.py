@@ -299,7 +299,7 @@ class Reporter:
                 process.wait = Wait()
                 continue
             moved_at_s = at.main_moved_at_s or at.moved_at_s
-            seen = self._inventory.wait(*process.key, moved_at_s)
+            seen = self._inventory.wait(process.rank, process.generation, moved_at_s)
             if at.suspended:  # whatever call it was stopped in, that is not what holds it
                 seen = Wait(stack=seen.stack)
             elif at.blocked_on != "unknown":

@@ -15,7 +15,6 @@ If a wait begins or ends and the rank does not move, its stillness counts from t
 
 from bisect import bisect_right
 from collections import deque
-from functools import lru_cache
 from math import inf
 from typing import Literal
 
@@ -25,7 +24,7 @@ from firstfault.agent.core.process import Process
 from firstfault.agent.core.rhythm import Rhythm
 from firstfault.agent.core.supervisor import Supervisor
 from firstfault.evidence.positions import Outage, Pause, Position
-from firstfault.job.spec import Job, Timing
+from firstfault.job.spec import Job
 from firstfault.job.topology import Topology
 from firstfault.job.view import View
 from firstfault.rank.progress import Progress
@@ -80,7 +79,7 @@ class Stillness:
         """Reads every rank, and says which kind of report the changes call for."""
         report: Literal["stall", "moving"] | None = None
         crossings_s = []
-        hung_s, timing = 0.0, self.job.timing
+        hung_s = 0.0
         passed_s, self._looked_at_s = self._pauses.awake_s(self._looked_at_s, now_s), now_s
         for process in self._supervisor.current:
             before, rhythm = process.progress, self._rhythm(process, now_s)
@@ -89,7 +88,7 @@ class Stillness:
             )
             if progress.moved_at_s != before.moved_at_s:
                 still_s = self._pauses.awake_s(before.moved_at_s, progress.moved_at_s)
-                usual_s = max(rhythm.usual_s(before), timing.heartbeat_s)
+                usual_s = max(rhythm.usual_s(before), self.job.timing.heartbeat_s)
                 self._meetings[process.rank].moved(before, progress, still_s, usual_s)
                 rhythm.moved(before, progress, still_s)
             if process.loaded_s is not None and before.state == "loading" and not before.pending:
@@ -110,7 +109,7 @@ class Stillness:
                 process.failed_after_s = 0.0
             elif process.stalled_as not in ("failed", None):  # it was seen before it gave up
                 process.failed_after_s = over_s
-            limits_s = _limits_s(timing, rhythm.usual_s(progress), progress.timeout_s)
+            limits_s = self._limits_s(rhythm.usual_s(progress), progress.timeout_s)
             stall = bisect_right(limits_s, over_s)
             if stall < len(limits_s):
                 crossings_s.append(now_s + limits_s[stall] - over_s)
@@ -156,13 +155,20 @@ class Stillness:
         return tuple(self._position(process, now_s) for process in self._supervisor.current)
 
     def _rhythm(self, process: Process, now_s: float) -> Rhythm:
-        key = process.key
+        key = process.rank, process.generation
         if key not in self._rhythms:
             live = self._supervisor.processes
             self._rhythms = {each: known for each, known in self._rhythms.items() if each in live}
             self._rhythms[key] = Rhythm(self.job, process.progress, now_s)
             self._meetings[process.rank] = Meetings()
         return self._rhythms[key]
+
+    def _limits_s(self, usual_s: float, timeout_s: float) -> tuple[float, float, float]:
+        """When a rank is stalled, overdue and expired."""
+        timing = self.job.timing
+        overdue_s = timing.overdue_after_s(usual_s, timeout_s)
+        expired_s = max(overdue_s, timeout_s or timing.collective_timeout_s)
+        return timing.settled_after_s(usual_s, timeout_s), overdue_s, expired_s
 
     def _allowed_s(self, process: Process) -> float:
         at = process.progress
@@ -205,14 +211,6 @@ class Stillness:
             at.in_thread, process.wait.on, process.wait.name,
             self.main_still_s(process, now_s),
         )  # fmt: skip
-
-
-@lru_cache(maxsize=1 << 13)
-def _limits_s(timing: Timing, usual_s: float, timeout_s: float) -> tuple[float, float, float]:
-    """When a rank is stalled, overdue and expired."""
-    overdue_s = timing.overdue_after_s(usual_s, timeout_s)
-    expired_s = max(overdue_s, timeout_s or timing.collective_timeout_s)
-    return timing.settled_after_s(usual_s, timeout_s), overdue_s, expired_s
 
 
 def _spot(at: Progress) -> tuple[float, int, int, int, bool]:

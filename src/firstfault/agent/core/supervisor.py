@@ -4,23 +4,18 @@
 - A rank is started once in each generation, if the orders do not say that it has been already, and
   only after every fenced process here is gone, since those may hold its device.
 - Any other rank that should run here and does not is lost: its state cannot be had back.
-- A reserved spare runs *prepared* processes. They are in no duty and no snapshot, and their exits
-  are no faults, until a plan adopts them. From then on they are like any that it had started.
 """
 
 from collections.abc import Collection
 
-from msgspec.structs import replace
-
 from firstfault.agent.core.contract import Board, Effect, Memory, Started, StartRank, StopRank
 from firstfault.agent.core.last_words import LastWords
-from firstfault.agent.core.prepared import last_error, readiness
 from firstfault.agent.core.process import Process
 from firstfault.job.spec import Job
 from firstfault.job.topology import Topology
-from firstfault.job.view import View, is_ticket, least_ready
+from firstfault.job.view import View
 from firstfault.rank.progress import START_ALLOWANCE_S, Progress
-from firstfault.wire.messages import Duty, Orders, Phase, Successor
+from firstfault.wire.messages import Duty, Orders, Phase
 
 _LEAST_ADVANCED_FIRST: tuple[Phase, ...] = ("down", "loading", "ready", "training", "finished")
 
@@ -31,8 +26,7 @@ class Supervisor:
         self._board = board
         self._first_place: int | None = None
         self._job: Job | None = None
-        self.view = View()  # of the orders that it last obeyed
-        self.processes: dict[tuple[int, int], Process] = {}  # by their `key`
+        self.processes: dict[tuple[int, int], Process] = {}  # by (rank, generation)
         self.current: list[Process] = []  # those that the orders put here, by rank
         self.refused_by_gone = 0
         # A lost ledger ends no job that is only observed, until an operator does.
@@ -47,8 +41,6 @@ class Supervisor:
         for started in memory.started:
             at_s = now_s if started.moved_at_s is None else min(started.moved_at_s, now_s)
             process = self._add(started.rank, started.generation, memory.job, memory.view, at_s)
-            if started.given is not None:
-                process.generation, process.adopted_at_s = started.given, at_s
             process.progress = self.peek(process)
             process.ended, process.stopping = started.ended, started.stopping
             process.words = LastWords(started.rank, started.said)
@@ -65,33 +57,12 @@ class Supervisor:
         return self._stops()
 
     def peek(self, process: Process) -> Progress:
-        at = self._board(*process.key) or process.progress
-        if at.moved_at_s < process.adopted_at_s:  # its wait for the plan was no stillness
-            return replace(at, moved_at_s=process.adopted_at_s)
-        return at
-
-    def successor(self, now_s: float) -> Successor | None:
-        prepared = [p for p in self.processes.values() if p.is_prepared and not p.stopping]
-        if not (prepared and self._job):
-            return None
-        each = (readiness(p, self.peek(p), self._job.timing, now_s) for p in prepared)
-        return Successor(prepared[0].generation, least_ready(each), max(map(last_error, prepared)))
-
-    def give_generations(self, view: View, now_s: float) -> list[Process]:
-        """To the prepared processes that a plan has adopted. Returns those that had ended."""
-        prepared = (p for p in self.processes.values() if p.is_prepared and not p.stopping)
-        adopted = [p for p in prepared if view.started_as(p.replica) == p.generation]
-        for process in adopted:
-            process.generation, process.adopted_at_s = view.generation(process.replica), now_s
-            process.progress, process.loaded_s, self.changed = self.peek(process), 0.0, True
-        self._list()
-        return [process for process in adopted if process.ended]
+        return self._board(process.rank, process.generation) or process.progress
 
     def obey(
         self, job: Job, orders: Orders, may_start: bool, now_s: float
     ) -> tuple[list[Effect], list[Process]]:
         """Returns what to start and stop, and the ranks that turn out to be lost."""
-        self.view = orders.view
         wanted = self._wanted(job, orders.view) if orders.running else {}
         effects: list[Effect] = []
         was_not_asked = orders.running and not orders.renewals and job.policy.observe_only
@@ -100,7 +71,7 @@ class Supervisor:
         lost = []
         for key, process in list(self.processes.items()):
             if key in wanted and not process.stopping:
-                if process.missing and not process.is_prepared:
+                if process.missing:
                     lost.append(process)
             elif process.ended or process.missing:
                 self.forget(process)
@@ -111,8 +82,7 @@ class Supervisor:
         for key, replica in wanted.items():
             if key in self.processes:
                 continue
-            is_planned = key[1] == orders.view.started_as(replica)
-            if is_planned and replica not in orders.unproven:
+            if replica not in orders.unproven:
                 lost.append(self._add(*key, job, orders.view, now_s))
             elif clear:
                 self._add(*key, job, orders.view, now_s).loaded_s = 0.0
@@ -123,40 +93,34 @@ class Supervisor:
         return effects, lost
 
     def forget(self, process: Process) -> None:
-        del self.processes[process.key]
+        del self.processes[process.rank, process.generation]
         self.refused_by_gone += process.progress.refused
         self.changed = True
 
     def started(self) -> tuple[Started, ...]:
         return tuple(
-            Started(*key, p.ended, p.stopping, p.progress.moved_at_s, p.words.said(), _given(p))
+            Started(*key, p.ended, p.stopping, p.progress.moved_at_s, p.words.said())
             for key, p in self.processes.items()
         )
 
     def duties(self, now_s: float) -> tuple[Duty, ...]:
         parts: dict[tuple[int, int], list[Process]] = {}
         for process in self.processes.values():
-            if not process.is_prepared:
-                parts.setdefault((process.replica, process.generation), []).append(process)
+            parts.setdefault((process.replica, process.generation), []).append(process)
         return tuple(_duty(*key, processes, now_s) for key, processes in parts.items())
 
     def _stops(self) -> list[Effect]:
         return [StopRank(*key) for key, p in self.processes.items() if p.stopping and not p.missing]
 
     def _wanted(self, job: Job, view: View) -> dict[tuple[int, int], int]:
-        """Each process's key -> its replica."""
-        place, topology = self._place(job, view), Topology(job)
+        """(rank, generation) -> replica."""
+        place = self._place(job, view)
         if place is None:
-            return {
-                (rank, each.ticket): topology.replica(rank)
-                for each in view.prepared
-                for reserved_for, spare in each.moves.items()
-                if spare == self._host
-                for rank in topology.ranks_at(reserved_for)
-            }
+            return {}
+        topology = Topology(job)
         replicas = {rank: topology.replica(rank) for rank in topology.ranks_at(place)}
         return {
-            (rank, view.started_as(replica)): replica
+            (rank, view.generation(replica)): replica
             for rank, replica in replicas.items()
             if replica not in view.parked
         }
@@ -176,8 +140,6 @@ class Supervisor:
             view.number, 0, 0, "loading", (), {}, now_s, allowed_s, epoch=view.epoch
         )
         process = Process(rank, generation, Topology(job).replica(rank), progress)
-        if generation == view.started_as(process.replica):
-            process.generation = view.generation(process.replica)
         self.processes[rank, generation] = process
         self.changed = True
         return process
@@ -185,10 +147,6 @@ class Supervisor:
     def _list(self) -> None:
         listed = (self.processes[key] for key in sorted(self.processes))
         self.current = [p for p in listed if not p.stopping and not p.missing]
-
-
-def _given(process: Process) -> int | None:
-    return process.generation if is_ticket(process.key[1]) and not process.is_prepared else None
 
 
 def _duty(replica: int, generation: int, processes: list[Process], now_s: float) -> Duty:

@@ -3,16 +3,12 @@
 Coordinators keep asking for as long as a diagnosis is open. A test is ended, and is inconclusive,
 once the asking lapses or the host has ranks. So no test holds up a plan or outlives its diagnosis,
 and a host that was frozen does not take that for a test that hung.
-
-A `speed` test takes a second or two and no GPU, so it runs beside ranks. Diagnoses go first.
 """
 
 from math import inf
 
-from msgspec.structs import replace
-
 from firstfault.agent.core.contract import Effect, RunTest, StopTest
-from firstfault.job.diagnosis import LAPSE_S, SPEED_KEPT_S, Test, TestResult
+from firstfault.job.diagnosis import LAPSE_S, Test, TestResult
 
 MAX_DETAIL_CHARS = 300
 
@@ -22,7 +18,6 @@ class Tester:
         self._out = out
         self._diagnosis = 0  # the latest that it has been asked about
         self._results: dict[str, TestResult] = {}  # of that one
-        self._speeds: dict[Test, tuple[TestResult, float]] = {}  # each with when it ended
         self._running: Test | None = None
         self._asked_at_s = -inf
         self.is_asked = False
@@ -30,15 +25,10 @@ class Tester:
     @property
     def results(self) -> tuple[TestResult, ...]:
         """For heartbeats, while anybody waits for them."""
-        speeds = (result for result, _ in self._speeds.values())
-        return (*self._results.values(), *speeds) if self.is_asked else tuple(speeds)
+        return tuple(self._results.values()) if self.is_asked else ()
 
     def ask(self, test: Test, idle: bool, now_s: float) -> None:
         self.look(idle, now_s)
-        if test.kind == "speed":
-            if not (self._running or self.is_asked or test in self._speeds):
-                self._start(test)
-            return
         if test.diagnosis < self._diagnosis or not idle:
             return
         if test.diagnosis > self._diagnosis:
@@ -46,27 +36,18 @@ class Tester:
             self._diagnosis, self._results = test.diagnosis, {}
         self._asked_at_s, self.is_asked = now_s, True
         if self._running is None and test.id not in self._results:
-            self._start(test)
+            self._running = test
+            self._out.append(RunTest(test))
 
     def on_result(self, result: TestResult, idle: bool, now_s: float) -> None:
         self.look(idle, now_s)
-        result = replace(result, detail=result.detail[:MAX_DETAIL_CHARS])
         if result.test == self._running:
-            self._keep(result)
-            if result.test.kind == "speed":
-                self._speeds[result.test] = result, now_s
+            self._keep(TestResult(result.test, result.outcome, result.detail[:MAX_DETAIL_CHARS]))
 
     def look(self, idle: bool, now_s: float) -> None:
-        self._speeds = {
-            t: each for t, each in self._speeds.items() if now_s - each[1] < SPEED_KEPT_S
-        }
         if self.is_asked and (not idle or now_s - self._asked_at_s > LAPSE_S):
             self.is_asked = False
             self._stop("no coordinator was heard meanwhile" if idle else "its host got a place")
-
-    def _start(self, test: Test) -> None:
-        self._running = test
-        self._out.append(RunTest(test))
 
     def _stop(self, why: str) -> None:
         if self._running:
@@ -74,6 +55,4 @@ class Tester:
             self._out.append(StopTest())
 
     def _keep(self, result: TestResult) -> None:
-        self._running = None
-        if result.test.kind != "speed":
-            self._results[result.test.id] = result
+        self._results[result.test.id], self._running = result, None

@@ -8,17 +8,16 @@ may then have to sit out. firstfault.recovery.sit_out decides.
 
 from bisect import bisect_right
 from collections import deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from functools import lru_cache
 from math import inf
 
 from msgspec.structs import replace
 
 from firstfault.agent.core.process import Process
-from firstfault.agent.core.rhythm import ROUNDS, Rhythm, kind_of
+from firstfault.agent.core.rhythm import Rhythm, kind_of
 from firstfault.agent.core.stillness import PAST_S, Pauses
 from firstfault.agent.core.supervisor import Supervisor
-from firstfault.evidence.links import Waited
 from firstfault.job import channels
 from firstfault.job.spec import Job
 from firstfault.job.topology import Topology
@@ -37,7 +36,6 @@ class _Rank:
         self.since_s = at.moved_at_s  # since when it has been at this point, doing this
         self.own_s: dict[str, float] = {}  # what it has lately needed, but for waits across
         self.passes_s: deque[float] = deque(maxlen=PASSES_KEPT)  # computed between its moves
-        self.longest_passes_s = deque([0.0], maxlen=ROUNDS + 1)  # of those, in each step
         self.computed_at_s = now_s  # when the latest of those was seen to end
         self.crossed = 0  # limits, in this stillness
 
@@ -61,7 +59,7 @@ class Vitals:
         self.wake_at, self.has_news = inf, False
         current = self._supervisor.current
         if not self._job.elastic or not current:
-            return tuple([replace(duty, waited=_least(current)) for duty in duties])
+            return duties
         known = self._ranks
         self._ranks = {p: known.get(p) or self._take_over(p, now_s) for p in current}
         return tuple(
@@ -107,8 +105,6 @@ class Vitals:
             usual_s=usual_s,
             computed_s=max([process.progress.step_computed_s for process in processes]),
             long_passes_s=self._long_passes_s(processes),
-            waited=_least(processes),
-            pass_s=max([max(self._ranks[each].longest_passes_s) for each in processes]),
         )
 
     def _long_passes_s(self, processes: Sequence[Process]) -> tuple[float, ...]:
@@ -123,9 +119,6 @@ class Vitals:
             watched_s = self._pauses.awake_s(rank.computed_at_s, now_s)
             rank.computed_at_s = now_s
             rank.passes_s.append(min(at.computed_s - before.computed_s, watched_s))
-            rank.longest_passes_s[-1] = max(rank.longest_passes_s[-1], rank.passes_s[-1])
-        if at.step != before.step:
-            rank.longest_passes_s.append(0.0)
         if at.moved_at_s != before.moved_at_s:
             # What was needed includes this agent's pauses, since too little would drop a twin.
             still_s = at.moved_at_s - before.moved_at_s
@@ -161,8 +154,7 @@ class Vitals:
         is_late = at.suspended or for_s >= late_s
         is_told = doing == "inside" or (doing == "across" and kind_of(at) == "form")
         channel = at.pending[0].channel if is_told else ""
-        name = at.pending[0].name if doing == "across" and at.pending else ""
-        return Late(number, doing, for_s, needed_s, channel, name, at.familiar) if is_late else None
+        return Late(number, doing, for_s, needed_s, channel) if is_late else None
 
     def _note(self, replica: int, lull: Lull) -> None:
         known = self._lulls.get(replica, ())
@@ -182,17 +174,11 @@ class Vitals:
         if not channels.is_within(channel, self._job.ranks):
             return False
         members = channels.members(channel)
-        return not self._topology.share_a_world(members[0], members[-1])
+        return self._topology.replica(members[0]) != self._topology.replica(members[-1])
 
 
 def _is_part_of(process: Process, duty: Duty) -> bool:
     return process.replica == duty.replica and process.generation == duty.generation
-
-
-def _least(processes: Iterable[Process]) -> Waited | None:
-    if not (waits := [each.progress.waited for each in processes if each.progress.waited]):
-        return None
-    return Waited(min([each.inside_s for each in waits]), min([each.across_s for each in waits]))
 
 
 def _point(at: Progress) -> int:

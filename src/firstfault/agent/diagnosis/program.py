@@ -2,7 +2,6 @@
 
 It may run under the ranks' Python, so it imports nothing of firstfault's, and PyTorch only if that
 is there. It writes a line `began` once it has loaded, and then a line with an outcome and a detail.
-A test of two hosts also writes `timed`, with its rate of sending and whether that is only a floor.
 Only a wrong result, a device's error, a failed transfer or the site's own word is a failure. Any
 other error is inconclusive, since a sound host with broken software would give it too.
 """
@@ -11,11 +10,9 @@ from __future__ import annotations
 
 import hashlib
 import json
-import operator
 import os
 import signal
 import socket
-import struct
 import subprocess
 import sys
 import threading
@@ -37,16 +34,6 @@ MEET_S = 20.0  # for the other host to start its side
 LOAD_S = 120.0  # for it to load PyTorch
 TRANSFER_S = 30.0
 MAX_QUOTED_CHARS = 200
-SPEED_S = 3.0  # for a `speed` test's hosts to meet, and for each of its waits
-CHUNK_BYTES = 1 << 18
-# Bytes and seconds of a timed transfer. On a slow network, one lost packet would spoil a short one.
-ENOUGH = ((1 << 27, 0.0), (1 << 23, 0.25), (0, 1.0))
-# The network set the pace if it always had data to carry and room to deliver it, but for so much
-# of the time, while the sender's CPU was mostly free.
-MAX_IDLE_SHARE, MAX_CPU_SHARE = 0.15, 0.5
-
-# Of tcp_info since Linux 4.10: bytes acknowledged, and microseconds busy and held by the receiver.
-_TCP_INFO = struct.Struct("120xQ40xQQ")
 
 _OF_A_DEVICE = (
     "uncorrectable", "launch failure", "illegal memory access", "illegal instruction",
@@ -54,19 +41,19 @@ _OF_A_DEVICE = (
 )  # fmt: skip
 
 Result = tuple[str, str]
-Say = Callable[..., None]
+Begin = Callable[[], None]
 
 
 class Failed(Exception):
     """The test has shown a fault."""
 
 
-def compute(request: dict[str, Any], say: Say) -> Result:
+def compute(request: dict[str, Any], begin: Begin) -> Result:
     import numpy
 
     torch: Any = _torch() if _fitted_gpus() else None
     gpus = _gpus(torch)
-    say("began")
+    begin()
     for gpu in gpus:
         for kind in (torch.float32, torch.float16, torch.bfloat16):
             check_products(partial(_on_gpu, torch, gpu, kind), GPU_SIZE, f"GPU {gpu} in {kind}")
@@ -96,11 +83,11 @@ def _on_gpu(torch: Any, gpu: int, kind: Any, a: Any, b: Any) -> Any:
     return (left @ right).float().cpu().numpy()
 
 
-def local(request: dict[str, Any], say: Say) -> Result:
+def local(request: dict[str, Any], begin: Begin) -> Result:
     if (torch := _torch()) is None:
         return "skipped", "there is no PyTorch"
     gpus = _gpus(torch)
-    say("began")
+    begin()
     if len(gpus) > 1:
         tensors = [_addend(torch, gpu).to(f"cuda:{gpu}") for gpu in gpus]
         torch.cuda.nccl.all_reduce(tensors)
@@ -113,78 +100,29 @@ def local(request: dict[str, Any], say: Say) -> Result:
     return "passed", "over Gloo"
 
 
-def peer(request: dict[str, Any], say: Say) -> Result:
+def peer(request: dict[str, Any], begin: Begin) -> Result:
     """A failure here is of the pair, and only the coordinators can tell whose it is."""
     try:
-        with _meet(request, MEET_S) as link:
+        with _meet(request) as link:
             _exchange(link, request["id"], request["listens"])
-            _time_each_way(link, request["listens"], say)
-            return "passed", _sum_with_peer(link, int(not request["listens"]), say)
+            return "passed", _sum_with_peer(link, int(not request["listens"]), begin)
     except (TimeoutError, ConnectionError) as error:
         raise Failed(f"the transfer failed: {error}") from error
 
 
-def speed(request: dict[str, Any], say: Say) -> Result:
-    with _meet(request, SPEED_S) as link:
-        link.settimeout(SPEED_S)
-        _time_each_way(link, request["listens"], say)
-    return "passed", ""
-
-
-def _time_each_way(link: socket.socket, first: bool, say: Say) -> None:
-    """One host sends zeros and then a one, and then the other does."""
-    for sends in (first, not first):
-        if sends:
-            say("timed", *time_sending(link))
-            link.sendall(b"\1")
-            _receive(link, 1)
-        else:
-            _drain(link)
-            link.sendall(b"\0")
-
-
-def time_sending(link: socket.socket) -> tuple[float, bool]:
-    """Bytes a second, and whether that is a floor. A starved host must not look like a link."""
-    link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, 2 * CHUNK_BYTES)
-    zeros, sent, before = bytes(CHUNK_BYTES), 0, _counts(link)
-    while not any(sent >= size and time.monotonic() - before[0] >= s for size, s in ENOUGH):
-        sent += link.send(zeros)
-    took_s, cpu_s, arrived, busy_us, held_us = map(operator.sub, _counts(link), before)
-    idle_s = took_s - (busy_us - held_us) / 1e6
-    return arrived / took_s, idle_s > MAX_IDLE_SHARE * took_s or cpu_s > MAX_CPU_SHARE * took_s
-
-
-def _counts(link: socket.socket) -> tuple[float, ...]:
-    info = link.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-    return (
-        time.monotonic(),
-        time.thread_time(),
-        *_TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0")),
-    )
-
-
-def _drain(link: socket.socket) -> None:
-    room, count = bytearray(CHUNK_BYTES), 1
-    while not room[count - 1]:
-        if not (count := link.recv_into(room)):
-            raise ConnectionResetError("the other host closed the connection")
-
-
-def _meet(request: dict[str, Any], within_s: float) -> socket.socket:
+def _meet(request: dict[str, Any]) -> socket.socket:
     """Probes open connections to this port too, so the other host must first name the test."""
     address, name = (request["host"], request["port"]), _digest(request["id"], 32)
     family, *_ = socket.getaddrinfo(*address)[0]  # a failed look-up is inconclusive
     if request["listens"]:
         with socket.create_server(address, family=family) as server:
             server.settimeout(1.0)
-            return _keep_trying(lambda: server.accept()[0], name, within_s)
-    return _keep_trying(partial(socket.create_connection, address, 1.0), name, within_s)
+            return _keep_trying(lambda: server.accept()[0], name)
+    return _keep_trying(partial(socket.create_connection, address, 1.0), name)
 
 
-def _keep_trying(
-    connect: Callable[[], socket.socket], name: bytes, within_s: float
-) -> socket.socket:
-    until_s = time.monotonic() + within_s
+def _keep_trying(connect: Callable[[], socket.socket], name: bytes) -> socket.socket:
+    until_s = time.monotonic() + MEET_S
     while time.monotonic() < until_s:
         with suppress(OSError), connect() as link:
             link.settimeout(2.0)
@@ -192,7 +130,7 @@ def _keep_trying(
             if _receive(link, len(name)) == name:
                 return link.dup()
         time.sleep(0.05)
-    raise TimeoutError(f"the other host was not met within {within_s:g} s")
+    raise TimeoutError(f"the other host was not met within {MEET_S:g} s")
 
 
 def _exchange(link: socket.socket, test: str, first: bool) -> None:
@@ -205,7 +143,7 @@ def _exchange(link: socket.socket, test: str, first: bool) -> None:
             raise Failed("the bytes that came were wrong")
 
 
-def _sum_with_peer(link: socket.socket, rank: int, say: Say) -> str:
+def _sum_with_peer(link: socket.socket, rank: int, begin: Begin) -> str:
     """Over the best transport that both have. Returns which that was."""
     torch = _torch()
     own = -1 if torch is None else len(_gpus(torch))
@@ -213,7 +151,7 @@ def _sum_with_peer(link: socket.socket, rank: int, say: Say) -> str:
     gpus = min(own, _swap(link, own))
     if gpus < 0:
         return "over TCP only, for want of PyTorch"
-    say("began")
+    begin()
     dist, limit = torch.distributed, timedelta(seconds=TRANSFER_S)
     here, there = link.getsockname()[0], link.getpeername()[0]
     try:
@@ -258,8 +196,8 @@ def _check_sum(torch: Any, tensor: Any, ranks: int) -> None:
         raise Failed(f"a sum over {ranks} ranks was wrong on {tensor.device}")
 
 
-def site(request: dict[str, Any], say: Say) -> Result:
-    say("began")
+def site(request: dict[str, Any], begin: Begin) -> Result:
+    begin()
     name, last = request["command"][0], b""
     with subprocess.Popen(
         request["command"], stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
@@ -334,10 +272,10 @@ def _quoted(said: object) -> str:
     return "".join(c if c.isprintable() else " " for c in str(said)[:MAX_QUOTED_CHARS])
 
 
-def run(request: dict[str, Any], say: Say) -> Result:
-    tests = {"compute": compute, "local": local, "peer": peer, "site": site, "speed": speed}
+def run(request: dict[str, Any], begin: Begin) -> Result:
+    tests = {"compute": compute, "local": local, "peer": peer, "site": site}
     try:
-        return tests[request["kind"]](request, say)
+        return tests[request["kind"]](request, begin)
     except Failed as failure:
         return "failed", str(failure)
     except Exception as error:
@@ -354,5 +292,5 @@ if __name__ == "__main__":
     threading.Thread(target=_end_with_the_agent, daemon=True).start()
     say = partial(print, file=os.fdopen(os.dup(1), "w", encoding="utf-8"), flush=True)
     os.dup2(2, 1)  # libraries print there
-    say(*run(json.loads(sys.argv[1]), say))
+    say(*run(json.loads(sys.argv[1]), partial(say, "began")))
     os._exit(0)  # a device that has hung would hold up a clean exit

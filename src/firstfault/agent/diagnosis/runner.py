@@ -56,20 +56,15 @@ class TestProcesses:
             self._task = None
 
     async def _run(self, test: Test, report: Report) -> None:
-        said: dict[str, str] = {}
-        outcome, detail = await self._outcome(test, said)
-        rate, _, is_floor = said.get("timed", "0").partition(" ")
-        result = TestResult(test, outcome, detail, float(rate), is_floor == "True")
+        result = TestResult(test, *await self._outcome(test))
         _log.info("a test ended", test=test.id, outcome=result.outcome, detail=result.detail)
         # Not from this task, in which an error would go unseen.
         asyncio.get_running_loop().call_soon(report, result)
 
-    async def _outcome(self, test: Test, said: dict[str, str]) -> tuple[TestOutcome, str]:
+    async def _outcome(self, test: Test) -> tuple[TestOutcome, str]:
         if test.kind == "site" and not self._settings.diagnosis:
             return "skipped", "agent.diagnosis names no command"
-        if test.kind == "speed" and self._address_of(test.peer).host == self._listens_at().host:
-            return "skipped", "the two hosts are one machine"
-        python = sys.executable if test.kind == "speed" else self._python()
+        python = self._python()
         try:
             process = await asyncio.create_subprocess_exec(
                 python, str(PROGRAM), json.dumps(self._request(test)),
@@ -79,7 +74,7 @@ class TestProcesses:
             return "inconclusive", f"{python} cannot be run: {error.strerror}"
         try:
             limit_s = self._settings.diagnosis_timeout_s if test.kind == "site" else TEST_S
-            return await _follow(process, limit_s, said)
+            return await _follow(process, limit_s)
         finally:
             with suppress(ProcessLookupError, PermissionError):
                 os.killpg(process.pid, signal.SIGKILL)
@@ -94,17 +89,14 @@ class TestProcesses:
         request: dict[str, object] = {"kind": test.kind, "id": test.id}
         if test.kind == "site":
             request["command"] = self._settings.diagnosis
-        elif test.peer:
+        elif test.kind == "peer":
             listens = self._host < test.peer
             at = self._listens_at() if listens else self._address_of(test.peer)
-            # Ranks listen from the probes' port upward, so a test beside them takes the one below.
-            request.update(listens=listens, host=at.host, port=at.port - (test.kind == "speed"))
+            request.update(listens=listens, host=at.host, port=at.port)
         return request
 
 
-async def _follow(
-    process: asyncio.subprocess.Process, limit_s: float, said: dict[str, str]
-) -> tuple[TestOutcome, str]:
+async def _follow(process: asyncio.subprocess.Process, limit_s: float) -> tuple[TestOutcome, str]:
     """The program says when the test itself begins. Only a hang after that is a failure."""
     output = cast(asyncio.StreamReader, process.stdout)
     late: tuple[TestOutcome, str] = "inconclusive", f"it had not begun after {LOAD_S:g} s"
@@ -118,8 +110,6 @@ async def _follow(
             return "inconclusive", f"its process ended with status {await process.wait()}"
         word, _, detail = line.decode(errors="replace").strip().partition(" ")
         match word:
-            case "timed":
-                said[word] = detail
             case "began":
                 late, wait_s = ("failed", f"it hung for {limit_s:g} s"), limit_s
             case "passed" | "failed" | "inconclusive" | "skipped":

@@ -11,7 +11,6 @@ import asyncio
 import socket
 import struct
 import time
-from collections import deque
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from errno import (
@@ -97,7 +96,6 @@ class ProbeSocket:
         self._tokens: dict[str, float] = {}  # of each host's latest ping
         self._tasks: set[asyncio.Task[None]] = set()
         self._handshakes: dict[socket.socket, asyncio.TimerHandle] = {}  # each with its time-out
-        self._results: deque[Callable[[], None]] = deque()  # of handshakes, yet to be told
         self._timer: asyncio.TimerHandle | None = None
         if bound is None:
             self._inbound = _bind(listening_address(self._address(host), names.book))
@@ -135,15 +133,6 @@ class ProbeSocket:
         if self._gate and not self._gate(Peer("host", host), True):
             return
         self._with_address(host, partial(self._handshake, host))
-
-    def tell_results(self) -> None:
-        """Of handshakes that have ended. Otherwise they are told in the event loop's next turn.
-
-        A loop that many agents share can take seconds to get there, and meanwhile the prober's
-        other inputs would count the handshake as missed.
-        """
-        while self._results:
-            self._results.popleft()()
 
     def close(self) -> None:
         for pending in (self._timer, *self._tasks):
@@ -228,12 +217,10 @@ class ProbeSocket:
 
     def _end_handshake(self, host: str, sock: socket.socket, code: int) -> None:
         self._drop_handshake(sock)
-        if not self._results:
-            self._loop.call_soon(self.tell_results)
         if code in _UNSENT:
-            self._results.append(partial(self._on_unsent, host))
+            self._loop.call_soon(self._on_unsent, host)
         elif code in _ANSWERED and (self._gate is None or self._gate(Peer("host", host), False)):
-            self._results.append(partial(self._on_answer, host))
+            self._loop.call_soon(self._on_answer, host)
 
     def _drop_handshake(self, sock: socket.socket) -> None:
         self._handshakes.pop(sock).cancel()

@@ -10,8 +10,8 @@ import os
 import secrets
 import shutil
 import time
-from collections.abc import Callable, Collection, Sequence
-from contextlib import ExitStack, suppress
+from collections.abc import Callable, Collection, Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from math import inf
 
@@ -61,12 +61,16 @@ _log = structlog.get_logger()
 Input = Callable[[Now], list[Effect]]
 
 
-def _fatal(error: OSError) -> RuntimeError:
+@contextmanager
+def _never_excused() -> Iterator[None]:
     """In a socket's callback, the event loop would take an OSError for the connection's own.
 
     The core holds its effects done, so the agent must end, and leave them to its successor.
     """
-    return RuntimeError(f"the agent could not act: {error}")
+    try:
+        yield
+    except OSError as error:
+        raise RuntimeError(f"the agent could not act: {error}") from error
 
 
 class HostAgent:
@@ -162,13 +166,11 @@ class HostAgent:
         if not self._open:
             return
         now = Now(time.monotonic(), self._seams.wall_ns())
-        try:
+        with _never_excused():
             effects = step(now)
             if self._core.wake_at < self._timer_at_s:
                 self._arm()
             self._carry_out(effects)
-        except OSError as error:
-            raise _fatal(error) from error
 
     def _start(self) -> None:
         later = self._cleanup.callback
@@ -326,13 +328,8 @@ class HostAgent:
         for log in self._logs.values():
             log.drain()
 
+    @_never_excused()
     def _on_message(self, coordinator: str, message: Orders | Ask | Ack | Members) -> None:
-        try:
-            self._take(coordinator, message)
-        except OSError as error:
-            raise _fatal(error) from error
-
-    def _take(self, coordinator: str, message: Orders | Ask | Ack | Members) -> None:
         if isinstance(message, Orders):
             if self._is_of_another_job(message) or supersedes(self._core.ledger, message.ledger):
                 return
@@ -438,7 +435,6 @@ class HostAgent:
             self._health.set_idle(self._core.idle and not self._core.is_being_tested)
 
     def _carry_out(self, effects: list[Effect]) -> None:
-        has_shaken = False
         for effect in effects:
             if self._seams.observe:
                 self._seams.observe(effect)
@@ -455,7 +451,6 @@ class HostAgent:
                     self._probes.send(effect.to, effect.message)
                 case contract.Handshake():
                     self._probes.handshake(effect.to)
-                    has_shaken = True
                 case contract.Announce():
                     self._keep_run_folder()
                     self._rank_processes.announce(effect.job, effect.view)
@@ -477,8 +472,6 @@ class HostAgent:
                     self._tests.stop()
                 case contract.StopRank():
                     self._rank_processes.stop((effect.rank, effect.generation))
-        if has_shaken:
-            self._probes.tell_results()
 
     def _stamped(self, batch: Batch) -> Batch:
         """Its slots and epochs mean something only in the ledger that it was made under."""

@@ -1,4 +1,4 @@
-"""Starts, stops and adopts rank processes. What they run comes only from this host's files.
+"""Starts, stops and adopts rank processes. What they run comes only from this host's settings.
 
 Ranks are ended as torchrun ends them: a signal to the process group of each that still runs, and
 SIGKILL after the shutdown time-out. What a rank leaves behind when it exits is not touched. Two
@@ -18,13 +18,10 @@ from typing import Protocol, runtime_checkable
 from firstfault.agent.shell import rendezvous, spawn
 from firstfault.agent.shell.spawn import Pid, Spawned, exit_status, find, search, write_down
 from firstfault.agent.shell.waiter import Copier, note_exit
-from firstfault.config import CONFIG_VARIABLE
 from firstfault.config.addresses import probe_address
 from firstfault.config.cluster import Config
-from firstfault.config.code import command_for, digest_of, script_in
 from firstfault.job.spec import Job
-from firstfault.job.topology import Topology
-from firstfault.job.view import View, is_ticket
+from firstfault.job.view import View
 from firstfault.rank import run_folder as files
 from firstfault.rank.run_folder import Assignment
 from firstfault.rank.watch import with_hook
@@ -113,8 +110,7 @@ class Subprocesses:
         port = rendezvous.master_port(self._config.agent.master_port, self._first_port, job, view)
         environment = self._environment | self._torch_variables(assignment, job, view, port)
         environment |= assignment.environment()
-        parts = self._command_of(assignment, job, view)
-        command = [self._expand(part, assignment.local_rank) for part in parts]
+        command = [self._expand(part, assignment.local_rank) for part in self._command]
         has_store = assignment.rank == 0 and rendezvous.agent_has_store(job)
         with rendezvous.listen(assignment, port) if has_store else nullcontext() as listener:
             console = self._console(assignment.rank, Path(assignment.log_path))
@@ -128,24 +124,6 @@ class Subprocesses:
                     spawned.rank.signal_group(signal.SIGKILL)
                     raise
         self._watch(assignment, spawned, on_exit)
-
-    def _command_of(self, assignment: Assignment, job: Job, view: View) -> Sequence[str]:
-        """Once a rollout is over, its file is run as it then is, like any script."""
-        code = view.code_of(Topology(job).replica(assignment.rank), assignment.generation)
-        if not code.file:
-            return self._command
-        if (folders := self._config.agent.rollouts) is None:
-            known = [self._environment.get(CONFIG_VARIABLE, "")]
-            known += self._command[script_in(self._command) or slice(0)]
-            folders = tuple(Path(each).absolute().parent for each in known if Path(each).is_file())
-        try:
-            command = command_for(code, self._command, folders)
-            is_a_trial = is_ticket(assignment.generation) and code == view.new_code
-            if is_a_trial and code.digest not in ("", digest_of(Path(code.file))):
-                raise ValueError(f"{code.file} is not the file that the operator saw")
-        except ValueError as error:
-            raise OSError(str(error)) from error
-        return command
 
     def adopt(self, assignment: Assignment, on_exit: OnExit) -> bool:
         # An agent that died as it started the rank had yet to write the process down. What was
@@ -273,7 +251,7 @@ class Subprocesses:
         given, first = self._environment, assignment.rank - assignment.local_rank
         holders = (view.holder(job, place) for place in range(len(job.hosts)))
         cap = job.policy.max_restarts
-        restarts = assignment.likely_generation(view) - view.first_epoch - view.false_starts
+        restarts = assignment.generation - view.first_epoch - view.false_starts
         variables = {
             "RANK": assignment.rank,
             "LOCAL_RANK": assignment.local_rank,

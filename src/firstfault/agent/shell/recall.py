@@ -8,17 +8,13 @@ from firstfault.agent.shell.spawn import find
 from firstfault.rank import run_folder as files
 from firstfault.rank.run_folder import Assignment
 
-_PID_FILE = re.compile(r"rank-(\d+)-([gp])(\d+)\.pid")
+_PID_FILE = re.compile(r"rank-(\d+)-g(\d+)\.pid")
 
 
 def recall(run_dir: Path) -> Memory:
     """Empty unless a rank still runs. Then the host is not idle, and the rank must be fenced."""
     names = (_PID_FILE.fullmatch(path.name) for path in sorted(run_dir.iterdir()))
-    started = tuple(
-        Started(int(name[1]), int(name[3]) * (-1 if name[2] == "p" else 1))
-        for name in names
-        if name
-    )
+    started = tuple(Started(int(name[1]), int(name[2])) for name in names if name)
     if not any(_runs(run_dir, each) for each in started):
         return Memory()
     try:

@@ -22,13 +22,7 @@ from firstfault.evidence.logs.classify import warm
 _log = structlog.get_logger()
 
 
-def serve(
-    config_path: Path,
-    host: str | None,
-    spare: bool,
-    command: Sequence[str],
-    on_start: Callable[[HostAgent, Subprocesses], None] = lambda agent, launcher: None,
-) -> None:
+def serve(config_path: Path, host: str | None, spare: bool, command: Sequence[str]) -> None:
     """Blocks until SIGTERM or SIGINT. Raises OSError or ValueError if it cannot start."""
     config = load_config(config_path)
     if not (command := command or config.agent.command):
@@ -45,13 +39,10 @@ def serve(
     launcher = Subprocesses(config, command, {CONFIG_VARIABLE: str(config_path.absolute())})
     paths = Paths.of(config, name)
     agent = HostAgent(config, name, paths, launcher, spare=spare)
-    post_stand_in = partial(stand_in.post, config_path, name, paths)
-    uvloop.run(_run(agent, post_stand_in, partial(on_start, agent, launcher)))
+    uvloop.run(_run(agent, partial(stand_in.post, config_path, name, paths)))
 
 
-async def _run(
-    agent: HostAgent, post_stand_in: Callable[[int], Popen[bytes]], on_start: Callable[[], None]
-) -> None:
+async def _run(agent: HostAgent, post_stand_in: Callable[[int], Popen[bytes]]) -> None:
     loop, stop, errors = asyncio.get_running_loop(), asyncio.Event(), []
 
     def on_error(_: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
@@ -67,7 +58,6 @@ async def _run(
     for number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(number, stop.set)
     await agent.start()
-    on_start()  # before the loop turns, so before any adopted rank's exit is judged
     waiting = post_stand_in(agent.probe_descriptor)
     _log.info("agent started", host=agent.host, stand_in=waiting.pid)
     try:

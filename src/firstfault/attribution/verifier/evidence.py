@@ -56,11 +56,6 @@ class Evidence:
         require(0 <= rank < self.job.ranks, f"the job has no rank {rank}")
         return self.view.holder(self.job, rank // self.job.ranks_per_host)
 
-    def is_mute(self, host: str) -> bool:
-        """Whether its agent is not heard, and its kernel answers."""
-        silence, probes = self.silences.get(host), self.probes.get(host, {}).values()
-        return bool(silence and (silence.kernel_answers or any(p.kernel_answers for p in probes)))
-
     def position(self, rank: int) -> Position | None:
         report = self.latest.get(self.host(rank))
         return position_in(report, rank) if report else None

@@ -5,11 +5,9 @@ from firstfault.attribution.verdict import (
     Proof,
 )
 from firstfault.attribution.verifier.evidence import Evidence, Rejected, require
-from firstfault.attribution.verifier.links import check_slow_link
-from firstfault.evidence.comparisons import APART_TIMES, MATCH_TIMES
+from firstfault.evidence.comparisons import APART_TIMES
 from firstfault.evidence.events import LINK_ERROR
 from firstfault.evidence.laggards import Losses, Upsets
-from firstfault.evidence.links import SlowLink
 from firstfault.job.topology import Topology
 
 
@@ -19,7 +17,7 @@ def no_sound_host_could(finding: Finding, proof: Proof, evidence: Evidence) -> N
     if proof.shape == "comparison":
         return _is_isolated(finding, evidence)
     cited = list(map(evidence.event, proof.events))
-    broken = {each.host for each in cited if each.shows_a_fault}
+    broken = {each.host for each in cited if each.is_fatal_record and each.kind != LINK_ERROR}
     notes = ((each.host, each.snapshot.noted) for each in cited if each.snapshot)
     broken.update(host for host, noted in notes if noted and noted.kind != LINK_ERROR)
     require(broken.issuperset(finding.hosts), "a sound host could have left this evidence")
@@ -36,8 +34,7 @@ def check_record(finding: Finding, proof: Proof, evidence: Evidence) -> None:
 
 
 def check_laggard(finding: Finding, proof: Proof, evidence: Evidence) -> None:
-    if isinstance(seen := evidence.bundle.laggard, SlowLink):
-        return check_slow_link(finding, seen, evidence)
+    seen = evidence.bundle.laggard
     require(seen and finding.hosts == (seen.host,), "its evidence is of another host")
     if isinstance(seen, Upsets):
         require(len(set(seen.slots)) >= 4, "it has dropped out fewer than four times")
@@ -57,50 +54,26 @@ def check_comparison(finding: Finding, proof: Proof, evidence: Evidence) -> None
     lost, topology = evidence.bundle.lost, Topology(evidence.job)
     if lost is None:
         raise Rejected("the bundle holds no comparison")
-    shown, ranks = lost.comparisons, topology.ranks_of_world(lost.replica)
-    speakers = {each.rank for each in shown} | {o.rank for each in shown for o in each.onsets}
-    require(speakers.issubset(ranks) and speakers.issuperset(finding.ranks), "a rank is another's")
-    own = set(map(evidence.host, ranks))
-    ties = [each for each in shown if each.kind == "tied"]
-    tied = {topology.replica(result.rank) for each in ties for result in each.results}
-    both = {evidence.host(rank) for each in tied for rank in topology.ranks_of_world(each)}
-    if finding.outcome == "ambiguous" and len(tied) > 1 and set(finding.hosts) == both:
-        return
-    require(own >= set(finding.hosts) >= set(map(evidence.host, finding.ranks)), "wrong hosts")
+    shown = [each for each in lost.comparisons if each.rank in finding.ranks]
+    own = {evidence.host(rank) for rank in topology.ranks_of(lost.replica)}
+    require(
+        all(topology.replica(each.rank) == lost.replica for each in shown), "a rank is another's"
+    )
+    require(
+        own >= set(finding.hosts) >= {evidence.host(each.rank) for each in shown}, "wrong hosts"
+    )
     twice = any(each.wrong_results > 1 for each in shown)
     require(twice or len({(each.step, each.batch) for each in shown}) > 1, "it has lost only once")
-    updated = {evidence.host(each.rank) for each in shown if each.kind == "weights"}
-    if set(finding.hosts) not in (own, updated):
-        _began_there(finding, evidence, ("outvoted", "undecided"))
-
-
-def _began_there(finding: Finding, evidence: Evidence, kinds: tuple[str, ...]) -> None:
-    """Activations carry an error to every rank of a replica, so a wrong gradient shows no host."""
-    lost = evidence.bundle.lost.comparisons if evidence.bundle.lost else ()
-    by_kind = ([o for each in lost if each.kind == kind for o in each.onsets] for kind in kinds)
-    hosts = set(finding.hosts)
-    onsets = next((own for own in by_kind if {evidence.host(o.rank) for o in own} == hosts), [])
-    require(onsets, "another host may have begun it")
-    for onset in onsets:
-        require(onset.apart > APART_TIMES * onset.noise, "its output did not differ")
-        require(onset.noise >= onset.twins_apart, "its twins differed as much")
-        require(onset.inputs_apart <= MATCH_TIMES * onset.twins_apart, "its inputs differed")
 
 
 def _is_isolated(finding: Finding, evidence: Evidence) -> None:
+    """Activations carry an error to every rank of a replica, so only its one host can be shown."""
     lost, topology = evidence.bundle.lost, Topology(evidence.job)
-    ranks = topology.ranks_of_world(lost.replica) if lost else ()
-    require(len(finding.hosts) == 1, "another host may have begun it")
-    if len({evidence.host(rank) for rank in ranks}) != 1:
-        _began_there(finding, evidence, ("outvoted",))
+    ranks = topology.ranks_of(lost.replica) if lost else ()
+    require(len({evidence.host(rank) for rank in ranks}) == 1, "another host may have begun it")
     wrong = 0
     for each in lost.comparisons if lost else ():
         right = [r for r in each.results if r.apart <= APART_TIMES * each.noise]
         is_outvoted = len(right) > 1 and any(r.rank != each.rank for r in right)
-        # State that a script does not track is alike only in processes that have missed no step.
-        is_whole = not any(r.since for r in each.results if r.rank == each.rank)
-        is_alike = is_whole and any(r.rank != each.rank and not r.since for r in right)
-        is_erratic = each.own_apart > APART_TIMES * each.noise
-        is_the_hosts = is_erratic or (is_alike and not each.may_be_meant)
-        wrong += each.wrong_results * (each.kind == "outvoted" and is_outvoted and is_the_hosts)
+        wrong += each.wrong_results * (each.kind == "outvoted" and is_outvoted)
     require(wrong > 1, "a sound host could have left this evidence")

@@ -19,7 +19,7 @@ def check_unreachable(finding: Finding, proof: Proof, evidence: Evidence) -> Non
         probes, silence = evidence.probes.get(host, {}), evidence.silences.get(host)
         require(all(p.result == "silent" for p in probes.values()), f"{host} answers a probe")
         require(not (silence and silence.served), f"the job went on with {host}")
-        if evidence.is_mute(host):
+        if silence and silence.kernel_answers:
             require(_holds_up_the_job(host, evidence), f"only the agent of {host} is missed")
         witnesses = [prober for prober in probes if prober in reports]
         require(witnesses and len(witnesses) + bool(silence) >= 2, "it has too few witnesses")
@@ -29,18 +29,14 @@ def check_unreachable(finding: Finding, proof: Proof, evidence: Evidence) -> Non
 
 
 def _holds_up_the_job(host: str, evidence: Evidence) -> bool:
-    """Whether a rank that has loaded waits for this host, or all did before it sat out."""
+    """Whether the job stands still, a rank waits with this host, or it is a whole replica."""
     topology, place = Topology(evidence.job), evidence.view.places(evidence.job).get(host)
-    if place is None:
+    if place is None or not evidence.bundle.moving:
         return True
     ranks = {*topology.ranks_at(place)}
     shots = filter(None, (event.snapshot for event in evidence.latest.values()))
-    loaded = [at for shot in shots for at in shot.positions if at.state != "loading"]
-    if not evidence.bundle.moving and any(at.state == "ready" for at in loaded):
-        return True
-    awaited = {op.channel for at in loaded for op in at.pending[:1]}
-    is_whole = all(len(topology.places_of_world(each)) == 1 for each in topology.replicas_at(place))
-    is_whole &= evidence.silences[host].missed_s != 0
+    awaited = {op.channel for shot in shots for at in shot.positions for op in at.pending[:1]}
+    is_whole = all(len({*topology.places_of(each)}) == 1 for each in topology.replicas_at(place))
     return is_whole or any(not ranks.isdisjoint(channels.members(each)) for each in awaited)
 
 

@@ -1,6 +1,6 @@
 """Certificates of ranks that stopped, or that disagree."""
 
-from firstfault.attribution.bundle import PER_VIEW, has_disagreed, rules_out_a_cut, stood_before
+from firstfault.attribution.bundle import PER_VIEW, has_disagreed, rules_out_a_cut
 from firstfault.attribution.verdict import (
     Finding,
     Proof,
@@ -93,8 +93,6 @@ def _inside_an_operation(root: Position, proof: Proof, evidence: Evidence) -> No
     if proof.control:
         control = evidence.witness(proof.control, "control")
         require(not owes(control, op), "its control is stuck")
-        in_time = stood_before(evidence.bundle, control, root) or not evidence.claims
-        require(in_time, "its control may have come only after it gave up")
         is_stale = channels.label(op.channel) in PER_VIEW and control.view < root.view
         require(not is_stale, "its control finished that in an earlier view")
 
@@ -115,7 +113,7 @@ def check_unseen_stall(finding: Finding, proof: Proof, evidence: Evidence) -> No
     for host in unseen:
         results = (probe.result for probe in evidence.probes.get(host, {}).values())
         is_up = evidence.silences[host].served or any(each != "silent" for each in results)
-        is_up |= evidence.is_mute(host)
+        is_up |= evidence.silences[host].kernel_answers
         require(is_up, f"nothing shows that {host} is up")
     if proof.waiter is None:
         silences = [evidence.silences.get(host) for host in finding.hosts]
@@ -181,11 +179,10 @@ def _is_outvoted(odd: Position, evidence: Evidence) -> bool:
     members = filter(None, map(evidence.position, channels.members(own.channel)))
     others = [each for each in members if is_in(each, own) and each.pending[0].name != own.name]
     is_usual = own.seq > 1 if evidence.bundle.final else any(each.familiar for each in others)
-    is_usual = is_usual or has_disagreed(evidence.bundle, host, odd.rank)
+    is_usual = is_usual or has_disagreed(evidence.bundle, host)
     return len(others) > 2 or is_usual or all(evidence.host(each.rank) == host for each in others)
 
 
 def _share_a_circle(evidence: Evidence, one: int, other: int) -> bool:
-    topology = Topology(evidence.job)
-    replicas = map(topology.replica, (one, other))
-    return topology.share_a_world(one, other) or all(map(evidence.view.trains, replicas))
+    replicas = {Topology(evidence.job).replica(rank) for rank in (one, other)}
+    return len(replicas) == 1 or all(map(evidence.view.trains, replicas))

@@ -11,7 +11,6 @@ import uuid
 from contextlib import ExitStack, closing
 from dataclasses import dataclass, replace
 from functools import partial
-from math import lcm
 from pathlib import Path
 from typing import Any
 
@@ -22,6 +21,7 @@ from firstfault.agent.shell.launch import Subprocesses
 from firstfault.agent.shell.setup import Paths, host_name
 from firstfault.cli.connect import connect
 from firstfault.cli.console import Console
+from firstfault.cli.logfmt import log_to_stderr
 from firstfault.cli.options import DEFAULT_CONFIG, plain_errors
 from firstfault.cli.run import local, rehearsal
 from firstfault.cli.run.host import LocalHost
@@ -34,7 +34,6 @@ from firstfault.config.loading import validate
 from firstfault.config.writing import dump_toml
 from firstfault.coordinator.api.errors import Rejected, Unreachable
 from firstfault.job.spec import CAUTIOUS_TIMING, MAX_RANKS, NO_TIMER_S, Policy
-from firstfault.logfmt import log_to_stderr
 from firstfault.rank.rehearsal import VARIABLE as REHEARSAL_VARIABLE
 from firstfault.rank.rehearsal import Scratch
 from firstfault.store.disk import open_private
@@ -51,8 +50,6 @@ class Options:
     rehearse: bool
     tp: int | None
     pp: int | None
-    shard: int
-    ep: int
     collective_timeout: float | None
     step_time: float
     startup_timeout: float | None
@@ -83,8 +80,6 @@ _seconds = click.FloatRange(0, NO_TIMER_S, min_open=True)
 )
 @click.option("--tp", type=click.IntRange(1), help="Ranks in a tensor group, if known.")
 @click.option("--pp", type=click.IntRange(1), help="Stages in a pipeline, if known.")
-@click.option("--shard", type=click.IntRange(1), default=1, help="Replicas that shard one state.")
-@click.option("--ep", type=click.IntRange(1), default=1, help="Replicas in an expert group.")
 @click.option(
     "--collective-timeout",
     type=_seconds,
@@ -191,9 +186,7 @@ def _check_rehearsal(flags: Flags, options: Options) -> None:
         )
     if options.config or (flags.nnodes or 1) > 1:
         raise click.UsageError("--rehearse plays every host, so use --local-hosts in one command")
-    if _tables(flags, options, options.local_hosts)["job"]["dp"] < 2 * lcm(
-        options.shard, options.ep
-    ):
+    if _tables(flags, options, options.local_hosts)["job"]["dp"] < 2:
         raise click.UsageError("--rehearse needs two replicas or more, as with --local-hosts 2")
 
 
@@ -296,7 +289,7 @@ def _tables(flags: Flags, options: Options, hosts: int) -> dict[str, Any]:
     per_host = flags.nproc_per_node or 1
     ranks = hosts * per_host
     # With no shape given, no two ranks can be assumed to run the same code: it is one replica.
-    shaped = options.elastic or options.tp or options.pp or options.shard * options.ep > 1
+    shaped = options.elastic or options.tp or options.pp
     tp, pp = (options.tp or 1, options.pp or 1) if shaped else (ranks, 1)
     if ranks % (tp * pp):
         raise click.UsageError(f"--tp times --pp is {tp * pp}, which does not divide {ranks} ranks")
@@ -307,14 +300,12 @@ def _tables(flags: Flags, options: Options, hosts: int) -> dict[str, Any]:
         "tp": tp,
         "pp": pp,
         "dp": replicas,
-        "shard": options.shard,
-        "ep": options.ep,
         "ranks_per_host": per_host,
         "hosts": [f"node{index}" for index in range(hosts)] if hosts > 1 else alone,
         "spares": [f"spare{index}" for index in range(options.spares)],
         "elastic": options.elastic,
     }
-    agent: dict[str, Any] = {"rollouts": ["/"]}  # only this user has an operator's token
+    agent: dict[str, Any] = {}
     if options.kernel_log:
         agent["kernel_log"] = str(options.kernel_log.absolute())
     start_s, timeout_s = NO_TIMER_S, NO_TIMER_S

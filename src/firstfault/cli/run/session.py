@@ -78,7 +78,7 @@ class Session:
         self._took_part = not terms.lasting
         self._began_at_s = self._answered_at_s = time.monotonic()
         self._status_at_s = self._revived_at_s = -inf
-        self._held_at_s = self._stranded_at_s = self._missed_at_s = inf
+        self._held_at_s = self._stranded_at_s = inf
         self._agent_error: BaseException | None = None
         self._agents_failed_at_s: list[float] = []
 
@@ -172,10 +172,9 @@ class Session:
             # A wrong token shows at the start. One that is withdrawn later must not end the job.
             if isinstance(error, Rejected) and not self._heard:
                 raise
-            self._missed_at_s = min(self._missed_at_s, time.monotonic())
             await asyncio.sleep(POLL_S)
             return False
-        self._answered_at_s, self._missed_at_s = time.monotonic(), inf
+        self._answered_at_s = time.monotonic()
         return True
 
     def _tell(self, entries: Sequence[Entry]) -> None:
@@ -243,7 +242,7 @@ class Session:
         trouble = own.trouble() if own else ""
         patience_s = RETURN_WAIT_S if self._heard else 0.0 if trouble else self._terms.join_s
         # A healthy job trains on without a coordinator, so only an idle host stops waiting.
-        if now_s - self._missed_at_s > patience_s and all(host.idle for host in self._hosts):
+        if now_s - self._answered_at_s > patience_s and all(host.idle for host in self._hosts):
             return trouble or "the coordinator, which node 0 runs, does not answer"
         if own and trouble and now_s - self._revived_at_s >= REVIVE_GAP_S:
             self._console.say(f"{trouble}; starting it again")

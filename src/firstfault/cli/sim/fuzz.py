@@ -31,12 +31,7 @@ TABLE_WIDTH = 230
     "--mode", type=click.Choice(list(modes.MODES)), default="attribution", show_default=True,
     help="attribution: each class of fault among decoys. everything: all kinds at once. "
     "hidden: a broken host that passes its tests, with few spares. "
-    "numbers: wrong numbers and bad batches among other faults. "
     "storage: one rank waits for a file. "
-    "links: slow ports, racks and pods, and dead pods. "
-    "maintenance: a prepared successor, with faults on either side. "
-    "operations: resizes, rollouts and rollbacks among faults. "
-    "blackout: the whole network goes, and comes back bit by bit. "
     "outage: one that ends inside the time-out. harmless: ten minutes of disturbances that must "
     "change nothing. healthy: no fault. brief: 24,576 ranks.",
 )  # fmt: skip

@@ -17,8 +17,7 @@ from firstfault.coordinator.api.errors import Misdirected, NotFound, TooMany
 from firstfault.coordinator.api.guard import Guard, is_stale, mark_stale
 from firstfault.coordinator.api.schema import Schemas, body, reply
 from firstfault.coordinator.api.service import Service
-from firstfault.coordinator.confirmer import FETCHING_S
-from firstfault.coordinator.local import NoQuorum, Refused, slots_of
+from firstfault.coordinator.local import NoQuorum, Refused
 from firstfault.report import hosts, models
 from firstfault.store.reader import ForeignCursor
 
@@ -27,7 +26,7 @@ MAX_WAIT_S = 60
 
 Verb = Literal[
     "start", "stop", "pause", "resume", "evict", "release", "spares", "remove-spares", "restart",
-    "rollback", "resize", "rollout", "diagnose",
+    "diagnose",
 ]  # fmt: skip
 
 _STATUS_CODES: dict[type[Exception], int] = {
@@ -108,31 +107,14 @@ def _job_routes(app: APIRouter, service: Service, schemas: Schemas) -> None:
         """The latest ledger entries in words, oldest first."""
         return reply(reports.entries_in_words(last, routine))
 
-    @app.get("/v1/operations", **schemas.route(list[models.OperationRow]))
-    async def operations() -> Response:
-        """The actions that are under way, and the latest that have ended, oldest first."""
-        return reply(reports.operations())
-
-    @app.get("/v1/operations/{slot}", **schemas.route(models.OperationRow))
-    async def operation(slot: int) -> Response:
-        """How far the action that this slot records has got, or how it ended."""
-        return reply(reports.operation(slot))
-
     @app.get("/v1/report", **schemas.route(models.Report))
     async def report(last_s: Annotated[float | None, Query(gt=0, le=1e10)] = None) -> Response:
         """Goodput, lost time by cause, and the hosts with incidents: in all, or of late."""
         return reply(reports.report(last_s))
 
-    @app.get("/v1/barrier", **schemas.route(int))
-    async def barrier(request: Request) -> Response:
-        """The number of records. It is stale unless this disk also has every acknowledged event."""
-        if not await service.local.holds_all_events(FETCHING_S):
-            mark_stale(request.scope)
-        return reply(service.state.slot)
-
     @app.get("/v1/layout", **schemas.route(models.Layout))
     async def layout() -> Response:
-        """Each replica's places. It changes only when a job begins or is resized."""
+        """Each replica's places. It changes only when a job begins."""
         return reply(hosts.layout(service.state))
 
     @app.get("/v1/grid", **schemas.route(models.Grid))
@@ -209,10 +191,9 @@ def _machine_routes(app: FastAPI, service: Service, schemas: Schemas) -> None:
         wait_s: Annotated[float, Query(ge=0, le=MAX_WAIT_S)] = 0,
     ) -> Response:
         """Chosen ledger values from slot `since` on, waiting up to `wait_s` for the first."""
-        values = slots_of(since, await service.local.entries(since, wait_s))
+        values = await service.local.entries(since, wait_s)
         if values:  # they may be only the last few of a volume
-            since += len(values)
-            values += slots_of(since, await service.local.entries(since))
+            values += await service.local.entries(since + len(values))
         return Response(msgspec.msgpack.encode(values), media_type="application/msgpack")
 
     @app.get("/metrics", **schemas.route("text/plain"))

@@ -1,16 +1,14 @@
 """A coordinator's data directory, read as the API would answer. Nothing in it is changed."""
 
-import sys
 from collections.abc import Iterator
 from pathlib import Path
 
 from firstfault.coordinator.api.errors import Rejected
 from firstfault.coordinator.api.reports import Reports, bundle_in
-from firstfault.coordinator.api.snapshots import fold, history_in
-from firstfault.coordinator.ledger_files import LEDGER_FILE, LEDGER_KIND
-from firstfault.coordinator.volumes import API, Volumes, trimming_from
-from firstfault.ledger.chosen import Item
+from firstfault.coordinator.ledger_files import API, LEDGER_FILE, LEDGER_KIND, Volumes
+from firstfault.ledger.chosen import Trimming
 from firstfault.ledger.memory import MemberMemory
+from firstfault.recovery import pickles
 from firstfault.report import models
 from firstfault.store.logfile import scan
 from firstfault.store.reader import EvidenceReader
@@ -29,13 +27,13 @@ class Archive(Reports):
             log = scan(data_dir / LEDGER_FILE, LEDGER_KIND)
             self._volumes = Volumes(data_dir)
             facts, end = (record.body for record in log.records), self._volumes.end()
-            memory = MemberMemory((), facts, trimming=trimming_from(end))
+            memory = MemberMemory((), facts, trimming=Trimming(end))
             self._chosen = memory.chosen
             saved = self._volumes.snapshot(API)
             if saved and saved.ends_with(next(self._values(saved.slot - 1), b"")):
-                self.history = history_in(saved) or self.history
-            for item in self._values(self.history.state.slot):
-                fold(self.history, item)
+                self.history = pickles.load(saved.data)
+            for value in self._values(self.history.state.slot):
+                self.history.apply(value)
         except (OSError, ValueError) as error:
             raise Rejected(f"cannot read {data_dir} as a data directory: {error}") from error
         if log.damage == "corrupt" or memory.has_gap or self._volumes.is_damaged_at(end):
@@ -44,10 +42,10 @@ class Archive(Reports):
                 f" first {len(self._chosen):,} records. Read another coordinator's directory."
             )
 
-    def _values(self, first: int) -> Iterator[Item]:
+    def _values(self, first: int) -> Iterator[bytes]:
         chosen = self._chosen
         yield from self._volumes.values(first, chosen.first)
-        yield from chosen.page(max(first, chosen.first), sys.maxsize)
+        yield from (chosen[slot] for slot in range(max(first, chosen.first), len(chosen)))
 
     def bundle(self, number: int) -> bytes:
         return bundle_in(next(self._values(self.find(number).slot)))

@@ -9,13 +9,11 @@ retried.
 import queue
 import ssl
 import threading
-import time
 import uuid
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import lru_cache
 from http.client import UNAUTHORIZED
-from math import inf
 from pathlib import Path
 from typing import Any, TypeVar
 from urllib.parse import quote, urlencode
@@ -65,9 +63,6 @@ class Client:
     def incident(self, number: int) -> models.IncidentDetail:
         return self._get(f"/v1/incidents/{number}", models.IncidentDetail)
 
-    def operation(self, slot: int) -> models.OperationRow:
-        return self._get(f"/v1/operations/{slot}", models.OperationRow)
-
     def bundle(self, number: int) -> bytes:
         return self._read(f"/v1/incidents/{number}/bundle", {})
 
@@ -98,9 +93,6 @@ class Client:
             return replace(page, events=tuple(row for row in page.events if row.host in wanted))
         params = {k: v for k, v in msgspec.structs.asdict(query).items() if v not in (None, "")}
         return self._get("/v1/events", models.EventPage, **params)
-
-    def barrier(self) -> int:
-        return self._get("/v1/barrier", int)
 
     def entries(self, since: int, wait_s: float = 0.0) -> list[records.Entry]:
         """Ledger entries from slot `since` on; none if `wait_s` passes without one."""
@@ -140,8 +132,7 @@ class Client:
         if absent_lost and quorum:
             self._refuse_if_deciding({m.name for m in quorum.members if m.state == "unreachable"})
         action = models.Action(actor=actor, request_id=uuid.uuid4().hex, absent_lost=absent_lost)
-        endpoints = self.endpoints[:1] if self.stale else self.endpoints
-        return self._send("/v1/recover", action, models.Status, endpoints)
+        return self._send("/v1/recover", action, models.Status)
 
     def _refuse_if_deciding(self, absent: set[str]) -> None:
         for answer in self._race("/v1/status", self.endpoints, 0.0):
@@ -152,7 +143,7 @@ class Client:
                     " so this would begin a second ledger. Use `firstfault coordinators add`"
                 )
 
-    def _get(self, path: str, kind: type[_T], /, **params: Any) -> _T:
+    def _get(self, path: str, kind: type[_T], **params: Any) -> _T:
         return self._decode(self._read(path, params), kind)
 
     def _decode(self, data: bytes, kind: type[_T]) -> _T:
@@ -202,23 +193,17 @@ class Client:
 
     def _post(self, path: str, request: msgspec.Struct, kind: type[_T]) -> _T:
         self._read("/v1/history", {"last": 1})  # puts a coordinator with a quorum first
-        return self._send(path, request, kind, self.endpoints)
+        return self._send(path, request, kind)
 
-    def _send(
-        self, path: str, request: msgspec.Struct, kind: type[_T], endpoints: list[Address]
-    ) -> _T:
+    def _send(self, path: str, request: msgspec.Struct, kind: type[_T]) -> _T:
         body, answers = msgspec.json.encode(request), []
-        # With no majority in sight, one wait for it is enough. A retired one refuses at once.
-        last_try_s = time.monotonic() + READ_TIMEOUT_S if self.stale else inf
-        for endpoint in endpoints:
+        for endpoint in self.endpoints[:1] if self.stale else self.endpoints:
             answer = exchange(endpoint, self._trust, path, self._headers, ACT_TIMEOUT_S, body)
             if answer.usable:
                 done = self._decode(_body(answer), kind)
                 self.stale = False
                 return done
             answers.append(answer)
-            if time.monotonic() > last_try_s:
-                break
         _reject_token(answers)  # one that was silent may have taken it
         lead = "not confirmed; it may yet take effect, so check `firstfault history`"
         raise Unreachable(_failures(lead, answers))

@@ -76,11 +76,10 @@ def _webhooks(history: History, since_ns: int) -> Iterator[Owed]:
         if brief.wall_ns < since_ns:
             continue
         name = f"incident-{brief.number}-{brief.wall_ns:x}"
-        if f"hook/{name}" in history.state.requests:
-            continue
-        if not (incident := history.state.incidents[brief.number - 1]).early:
-            row, job = incidents.row(history, incident), _job_at(history, incident.slot)
-            named = f"{row.outcome} {hostlist.brief(row.switches or row.hosts)}".strip()
+        if f"hook/{name}" not in history.state.requests:
+            row = incidents.row(history, history.state.incidents[brief.number - 1])
+            job = _job_at(history, history.state.incidents[brief.number - 1].slot)
+            named = f"{row.outcome} {hostlist.brief(row.hosts)}".strip()
             text = f"{job}, incident {row.number}, {named}: {row.summary}"
             text += f"\nClaim: {row.shown}" * bool(row.shown) + f"\nAction: {row.action}"
             yield _webhook(name, job, text, incident=row)
@@ -162,7 +161,6 @@ class Hooks:
         self._table = table
         self._watch = AlarmWatch()
         self._slots = {kind: asyncio.Semaphore(MAX_RUNNING) for kind in ("webhook", "drain")}
-        self._quiet: dict[str, tuple[str, float]] = {}  # by kind: who was told to wait, until when
 
     async def run(self) -> None:
         running: dict[str, asyncio.Task[None]] = {}
@@ -226,9 +224,6 @@ class Hooks:
             await asyncio.sleep(max(delay_s, asked_s))
             try:
                 async with self._slots[hook.kind]:
-                    told, until_s = self._quiet.get(hook.kind, (hook.id, 0.0))
-                    if told != hook.id:  # a `Retry-After` is for all calls
-                        await asyncio.sleep(until_s - time.monotonic())
                     await self._wait_for_turn(hook)
                     async with asyncio.timeout(self._table.timeout_s):
                         await (self._post(hook) if hook.kind == "webhook" else self._drain(hook))
@@ -238,8 +233,6 @@ class Hooks:
                 cause = str(error) if isinstance(error, _Failed | OSError) else ""
                 cause = cause or type(error).__name__
                 asked_s = error.wait_s if isinstance(error, _Failed) else 0.0
-                if asked_s > 0:
-                    self._quiet[hook.kind] = hook.id, time.monotonic() + asked_s
                 _log.warning("hook failed", id=hook.id, cause=cause)
         return f"failed {hook.id}: {cause}"
 

@@ -7,9 +7,7 @@ when it is sent.
 
 Only a post's first fatal line is urgent. Any other that must convict is also stored as a record by
 itself. A line convicts nobody if a release or an echo has voided a stored copy of it. With no
-date or uptime it may also be a second fault, so in a new post it is a record that is marked as
-repeated. That takes its host out of the job, but only a diagnosis can call it broken. A post's
-first unknown error of a GPU is also stored by itself, so that its host is tested.
+date or uptime it may also be a second fault, so its host is then diagnosed.
 """
 
 import hashlib
@@ -23,12 +21,14 @@ from msgspec.structs import replace
 
 from firstfault.evidence.batch import Batch, seal
 from firstfault.evidence.clock import HybridClock
-from firstfault.evidence.events import REPEATED, UNKNOWN_GPU_ERROR, Event, Fault, Lane
+from firstfault.evidence.events import Event, Fault, Lane
 from firstfault.evidence.logs import stamps
 from firstfault.evidence.logs.classify import UNPROVEN, Reading, classify
 from firstfault.evidence.subject import is_about
 from firstfault.recovery.state import JobState
 from firstfault.report.models import Posted
+
+IN_DOUBT = "a fatal line with no date was posted again, and may be of a second fault"
 
 _NOT_FATAL = UNPROVEN | {"port_down", "ecc_contained"}
 _YEAR = re.compile(r"\b([12]\d{3})[-/]?\d\d[-/]?\d\d[T _]\d\d:|:\d\d:\d\d ([12]\d{3})\]")
@@ -39,7 +39,7 @@ def events(
     epoch: int,
     slot: int,
     wall_ns: int,
-    voided: Sequence[Event] = (),
+    voided: Iterable[Event] = (),
     stored: Iterable[Event] = (),
 ) -> list[Event]:
     """One for each line, and then any further records.
@@ -53,9 +53,7 @@ def events(
     own = [event for event in stored if event.incarnation == incarnation]
     slot = min([slot, *(event.slot for event in own)])  # a retry may finish what a release voided
     urgent = _as_stored(_first_urgent(posted, readings), own)
-    copied = {event.text.strip() for event in voided}
-    is_a_retry = any(event.incarnation == incarnation for event in voided)
-    spent = {line for line in copied if is_a_retry or _is_stamped(line)}
+    spent = {event.text.strip() for event in voided}
     unspent = [at for at in records if lines[at].strip() not in spent]
     news = [at for at in unspent if not _is_old(lines[at], wall_ns)]
     if (
@@ -64,7 +62,6 @@ def events(
         and any(_are_close(lines[urgent], lines[at]) for at in news)
     ):
         news.insert(0, urgent)  # it may have turned a day old since, and can stand for them
-    faults = {at: Fault("device", (), REPEATED * (lines[at].strip() in copied)) for at in news}
     for at, (line, reading) in enumerate(zip(lines, readings, strict=True)):
         lane: Lane = "urgent" if at == urgent else "bulk"
         seqs[lane] += 1
@@ -82,23 +79,17 @@ def events(
                 role=reading.role,
                 kind=reading.kind,
                 text=line,
-                fault=faults.get(at) if at == urgent else None,
+                fault=Fault("device") if at == urgent and at in news else None,
             )
         )
     # One of each kind, since a link's error may be put down to another host.
-    firsts = {(readings[at].kind, faults[at]): at for at in reversed(news)}
-    unknown = [
-        at
-        for at, reading in enumerate(readings)
-        if reading.kind == UNKNOWN_GPU_ERROR and _is_own(reading, posted.host)
-        if not _is_old(lines[at], wall_ns)
-    ]
+    firsts = {readings[at].kind: at for at in reversed(news)}
     return made + [
         replace(
             made[at], incarnation=stream((incarnation, at)), lane="urgent", seq=1, order=1,
-            fault=faults.get(at),
+            fault=Fault("device"),
         )
-        for at in sorted([*firsts.values(), *unknown[:1]])
+        for at in sorted(firsts.values())
         if at != urgent
     ]  # fmt: skip
 
@@ -119,6 +110,15 @@ def may_repeat(posted: Posted, state: JobState, wall_ns: int) -> bool:
     return _has_voided(posted, state) and any(
         _is_stamped(line) and _is_fatal(classify(line), posted.host) and not _is_old(line, wall_ns)
         for line in posted.lines
+    )
+
+
+def is_in_doubt(posted: Posted, voided: Sequence[Event]) -> bool:
+    """Whether a line that convicts nobody may be new. The retry of a voided post is not."""
+    own = stream(posted)
+    return all(event.incarnation != own for event in voided) and any(
+        not _is_stamped(event.text) and _is_fatal(classify(event.text), posted.host)
+        for event in voided
     )
 
 
@@ -154,11 +154,8 @@ def stream(name: object) -> int:
 
 
 def _is_fatal(reading: Reading, host: str) -> bool:
-    return _is_own(reading, host) and _may_be_fatal(reading)
-
-
-def _is_own(reading: Reading, host: str) -> bool:
-    return is_about(reading, host, "host" if "host" in reading.fields else "printed_by")
+    own = is_about(reading, host, "host" if "host" in reading.fields else "printed_by")
+    return own and _may_be_fatal(reading)
 
 
 def _may_be_fatal(reading: Reading) -> bool:

@@ -13,9 +13,8 @@ from firstfault.coordinator.api.errors import NotFound
 from firstfault.evidence.events import Event
 from firstfault.incident import Incident
 from firstfault.job import hostlist
-from firstfault.ledger.chosen import Item
 from firstfault.ledger.status import Quorum
-from firstfault.report import goodput, host_errors, hosts, incidents, operations, status
+from firstfault.report import goodput, host_errors, hosts, incidents, status
 from firstfault.report.history import History
 from firstfault.report.live import Live
 from firstfault.report.models import (
@@ -27,7 +26,6 @@ from firstfault.report.models import (
     IncidentDetail,
     IncidentRow,
     Logged,
-    OperationRow,
     Report,
     Status,
     Why,
@@ -91,7 +89,8 @@ class Reports:
     @property
     def _now_ns(self) -> int:
         """A data directory knows of nothing after its last entry."""
-        return time.time_ns() if self.live else self.history.state.last_wall_ns
+        rows = self.history.rows
+        return time.time_ns() if self.live else rows[-1].wall_ns if rows else 0
 
     def _figures(self) -> goodput.Figures:
         return goodput.Figures(self.history, self.live, self._now_ns)
@@ -101,18 +100,6 @@ class Reports:
 
     def status(self) -> Status:
         return status.status(self.history, self.live, self.quorum, self.stores, self._now_ns)
-
-    def operations(self) -> list[OperationRow]:
-        state = self.history.state
-        known = sorted(state.operations.ended + state.operations.open, key=lambda each: each.slot)
-        return [operations.row(each, state, self.live) for each in known]
-
-    def operation(self, slot: int) -> OperationRow:
-        state = self.history.state
-        for each in state.operations.open + state.operations.ended:
-            if each.slot == slot:
-                return operations.row(each, state, self.live)
-        raise NotFound(f"no recent operation began in slot {slot}")
 
     def incidents(self, last: int = 0) -> list[IncidentRow]:
         history, figures = self.history, self._figures()
@@ -163,7 +150,7 @@ class Reports:
         return unique
 
     def entries_in_words(self, last: int, routine: bool = True) -> list[HistoryRow]:
-        rows = self.history.latest_rows() if routine else reversed(self.history.rows)
+        rows = reversed(self.history.rows)
         return list(islice(rows if routine else (r for r in rows if not r.routine), last))[::-1]
 
     def events(self, query: EventQuery) -> EventPage:
@@ -183,9 +170,9 @@ class Reports:
         return EventPage(tuple(map(_event_row, page.events)), page.cursor, page.more, missing)
 
 
-def bundle_in(value: Item) -> bytes:
+def bundle_in(value: bytes) -> bytes:
     """The encoded bundle in an incident's ledger value."""
-    record = isinstance(value, bytes) and records.decode(value).record
+    record = records.decode(value).record
     if not isinstance(record, records.Ruling):
         raise NotFound("that ledger entry holds no verdict")
     return record.bundle

@@ -19,22 +19,18 @@ from msgspec.structs import asdict, replace
 from firstfault import records
 from firstfault.attribution import bundle
 from firstfault.config.cluster import CoordinatorTable
-from firstfault.config.code import SETTINGS
 from firstfault.config.job import JobFile
 from firstfault.config.loading import validate
 from firstfault.coordinator.api import posting
 from firstfault.coordinator.api.errors import Misdirected, TooMany
 from firstfault.coordinator.api.page_file import PageFile
 from firstfault.coordinator.api.reports import Reports, bundle_in
-from firstfault.coordinator.api.snapshots import HistorySnapshots, fold
+from firstfault.coordinator.api.snapshots import HistorySnapshots
+from firstfault.coordinator.ledger_files import Volumes
 from firstfault.coordinator.local import LocalClient, NoQuorum, Refused
-from firstfault.coordinator.volumes import Volumes
 from firstfault.evidence.events import Event
 from firstfault.job import hostlist
-from firstfault.job.code import Code
-from firstfault.job.rollback import MAX_GAPS, Rollback, merged
 from firstfault.job.spec import Job
-from firstfault.ledger.chosen import Item, SlotMark
 from firstfault.recovery.state import JobState
 from firstfault.report.models import (
     Action,
@@ -71,7 +67,7 @@ class Service:
         self.local = local
         self.reports = reports
         self._looking: asyncio.Task[bool] | None = None
-        self._rulings: deque[tuple[int, Item]] = deque(maxlen=KEPT_RULINGS)  # slot, value
+        self._rulings: deque[tuple[int, bytes]] = deque(maxlen=KEPT_RULINGS)  # slot, value
         self._snapshots = HistorySnapshots(Volumes(data), local)
         self._pages = PageFile(data)
         reports.history.keep_pages_in(self._pages)
@@ -111,15 +107,11 @@ class Service:
         since = self.state.slot
         values = await self.local.entries(since, wait_s)
         self._is_behind = len(values) >= LONG_PAGE
-        for item in values:
-            since = item.slot if isinstance(item, SlotMark) else since + 1
-            if since <= self.state.slot:
-                continue  # another caller got there first
-            known = len(self.state.incidents)
-            fold(self.reports.history, item)
-            self._snapshots.note(item)
-            if len(self.state.incidents) > known:
-                self._rulings.append((since - 1, item))
+        for value in values[self.state.slot - since :]:  # another caller may have got there first
+            self.reports.history.apply(value)
+            self._snapshots.note(value)
+            if (last := self.reports.history.rows[-1]).kind == "ruling":
+                self._rulings.append((last.slot, value))
         return bool(values)
 
     async def _reach(self, slots: int) -> None:
@@ -231,7 +223,7 @@ class Service:
         request_id = f"{verb}/{action.request_id or uuid.uuid4().hex}"
         request, actor = _request(verb, action, self.state, self._in_file), action.actor or "api"
         slot = await self._submit(request, request_id, actor)
-        return Done(self.reports.history.row_of_request(slot), self.reports.history.plans.get(slot))
+        return Done(self.reports.history.rows[slot], self.reports.history.plans.get(slot))
 
     async def change_coordinators(self, change: Change) -> Done:
         location = None if change.verb == "retire" else change.location
@@ -243,7 +235,7 @@ class Service:
         request = records.Coordinators(change.verb, change.name, location)
         request_id = f"coordinators/{change.request_id or uuid.uuid4().hex}"
         slot = await self._submit(request, request_id, change.actor or "api")
-        return Done(self.reports.history.row_of_request(slot))
+        return Done(self.reports.history.rows[slot])
 
     async def _submit(self, request: records.Request, request_id: str, actor: str) -> int:
         slot = self.state.requests.get(request_id)
@@ -294,6 +286,9 @@ class Service:
             )
         for batch in batches:
             await self.local.post(batch, REQUEST_TIMEOUT_S)
+        if posting.is_in_doubt(posted, voided):
+            test = records.QueueDiagnosis((posted.host,), posting.IN_DOUBT, fenced=True)
+            await self._submit(test, f"doubt/{posting.stream(posted):x}", "monitor")
         return tuple(event.id for event in events[: len(posted.lines)])
 
 
@@ -303,14 +298,8 @@ def _request(verb: str, action: Action, state: JobState, in_file: Job | None) ->
         raise ValueError(f"`{verb}` {'takes no' if hosts else 'needs'} hosts")
     if verb == "restart" and not action.reason.strip():
         raise ValueError("a full restart needs a reason")
-    if verb == "resize" and not action.replicas:
-        raise ValueError("`resize` needs a number of replicas")
-    if verb == "rollout":
-        return records.Rollout(action.turn, action.reason, _code(action))
-    if verb == "rollback":
-        return records.FullRestart(action.reason or "to roll back", _rollback(action))
     if verb == "start":
-        last = state.first_job if state.begun else in_file if state.ended else None
+        last = state.job if state.begun else in_file if state.ended else None
         if action.job is not None:
             job = state.with_added_spares(_checked(action.job))
         elif last:
@@ -322,45 +311,19 @@ def _request(verb: str, action: Action, state: JobState, in_file: Job | None) ->
         except hostlist.HostlistError as error:
             raise ValueError(f"the job has too many hosts or spares: {error}") from error
         restore = None if action.fresh else state.checkpoint
-        is_resized = action.job is None and state.begun and state.size != job.dp
-        size = state.size if is_resized else 0
-        code = state.codes.for_all if state.codes.for_all.file and not action.command else None
-        return records.Begin(
-            job, restore, fresh=action.fresh, command=action.command, size=size, code=code
-        )
+        return records.Begin(job, restore, fresh=action.fresh, command=action.command)
     requests: dict[str, records.Request] = {
         "stop": records.StopJob(action.now),
         "pause": records.Pause(action.reason),
         "resume": records.Resume(),
-        "evict": records.Evict(hosts, action.reason, prepares=not action.now),
-        "resize": records.Resize(action.replicas, action.reason),
-        "release": records.Release(hosts, eviction=action.eviction),
+        "evict": records.Evict(hosts, action.reason),
+        "release": records.Release(hosts),
         "diagnose": records.QueueDiagnosis(hosts, action.reason),
         "spares": records.AddSpares(hosts),
         "remove-spares": records.RemoveSpares(hosts),
         "restart": records.FullRestart(action.reason),
     }
     return requests[verb]
-
-
-def _code(action: Action) -> Code:
-    if bool(action.file) != (action.turn == "begin"):
-        raise ValueError("`rollout` needs either a file or another turn")
-    if action.file and not (action.file.startswith("/") and action.file.isprintable()):
-        raise ValueError("`rollout` needs the file's absolute path")
-    if action.file.endswith(SETTINGS):
-        return Code(settings=action.file, digest=action.digest)
-    return Code(script=action.file, digest=action.digest)
-
-
-def _rollback(action: Action) -> Rollback:
-    if action.step is None or not 0 < action.step < 1 << 62:
-        raise ValueError("`rollback` needs the step of a checkpoint")
-    if not all(0 <= first <= last < 1 << 62 for first, last in action.skip_batches):
-        raise ValueError("a range of batches goes from its first number to its last")
-    if len(skips := merged(action.skip_batches)) > MAX_GAPS:
-        raise ValueError(f"a rollback can skip {MAX_GAPS} ranges at most")
-    return Rollback(action.step, skips)
 
 
 def _pool_of(last: Job, state: JobState) -> tuple[str, ...]:
@@ -371,8 +334,6 @@ def _pool_of(last: Job, state: JobState) -> tuple[str, ...]:
 
 def _checked(job: dict[str, Any]) -> Job:
     """It gets a job file's checks and cautious defaults: the ledger keeps a bad job for good."""
-    if "topology" in job:  # a client may not have a coordinator read a file
-        raise ValueError("a job that is sent names no `topology` file: give its `switches`")
     table = dict(job)
     tables: dict[str, Any] = {key: table.pop(key) for key in ("timing", "policy") if key in table}
     return validate({"job": table, **tables}, JobFile, "the job").spec()

@@ -2,33 +2,17 @@
 
 import asyncio
 
-import msgspec
 import structlog
 
+from firstfault.coordinator.ledger_files import API, Volumes, code_digest
 from firstfault.coordinator.local import LocalClient
-from firstfault.coordinator.volumes import API, Volumes
-from firstfault.ledger.chosen import Item, SlotMark
 from firstfault.ledger.snapshot import StateSnapshot
-from firstfault.recovery import snapshots
+from firstfault.recovery import pickles
 from firstfault.report.history import History
 
 SAVE_AFTER_BYTES = 1 << 19  # of values: some thousands of small ones, or some dozens of verdicts
 
 _log = structlog.get_logger()
-
-
-def fold(history: History, item: Item) -> None:
-    if isinstance(item, SlotMark):
-        history.state.skip_to(item.slot)
-    else:
-        history.apply(item)
-
-
-def history_in(snapshot: StateSnapshot) -> History | None:
-    try:
-        return snapshots.load(snapshot.data, History)
-    except msgspec.DecodeError:  # a field's type has changed
-        return None
 
 
 class HistorySnapshots:
@@ -47,21 +31,20 @@ class HistorySnapshots:
             return None
         history: History | None = None
         if snapshot.ends_with(values[0]):
-            history, self._unsaved_bytes = history_in(snapshot), 0
+            history, self._unsaved_bytes = pickles.load(snapshot.data), 0
         return history
 
-    def note(self, item: Item) -> None:
+    def note(self, value: bytes) -> None:
         """The history has applied this."""
-        value = item if isinstance(item, bytes) else b""
         self._unsaved_bytes, self._last = self._unsaved_bytes + len(value), value
 
     async def save(self, history: History) -> None:
         """If enough has been applied since the last. Call it when the history is up to date."""
-        if self._unsaved_bytes < SAVE_AFTER_BYTES or not self._last:
+        if self._unsaved_bytes < SAVE_AFTER_BYTES:
             return
         self._unsaved_bytes = 0
-        data = snapshots.dump(history)
-        snapshot = StateSnapshot.after(history.state.slot, self._last, snapshots.FORMAT, data)
+        data = pickles.dump(history)
+        snapshot = StateSnapshot.after(history.state.slot, self._last, code_digest(), data)
         try:
             await asyncio.to_thread(self._volumes.save, API, snapshot)
         except OSError as error:

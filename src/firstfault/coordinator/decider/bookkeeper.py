@@ -8,7 +8,7 @@ from firstfault.effects import Now
 from firstfault.observe.pace import Pacer
 from firstfault.records import Entry, Pace, Record
 from firstfault.recovery.state import JobState
-from firstfault.report.costs import Costs, OpenCosts
+from firstfault.report.costs import Costs
 from firstfault.wire.messages import Heartbeat
 
 JUMP_NS = 5 * 10**8
@@ -65,19 +65,10 @@ class Bookkeeper:
             record = replace(record, ahead_s=ahead_s, readings=readings)
         if not self.costs.disturbed and isinstance(record, _MAY_DISTURB):
             draft = replace(draft, clocks_s=self.host_clocks.sample_s(steady))
-        pace = self.pace(now)
-        if isinstance(record, records.Checkpointed):
-            record = replace(record, is_transient=self._is_transient(pace, steady.wall_ns))
-        return replace(draft, record=record, wall_ns=steady.wall_ns, pace=pace)
+        return replace(draft, record=record, wall_ns=steady.wall_ns, pace=self.pace(now))
 
-    def _is_transient(self, pace: Pace | None, wall_ns: int) -> bool:
-        """A stamp that goes back would not age all that the one before it did."""
-        state = self._state
-        is_calm = not (state.full_restarts or state.unsettled or state.operations.open)
-        return is_calm and wall_ns >= state.last_wall_ns and self.costs.only_notes(pace)
-
-    def restore(self, costs: OpenCosts, now: Now) -> None:
-        self.costs.restore(costs)
+    def restore(self, costs: Costs, now: Now) -> None:
+        vars(self.costs).update(vars(costs), _state=self._state)
         self._began_at, self._apart_ns = now, None
 
     def apply(self, entry: Entry, now: Now) -> None:

@@ -9,8 +9,7 @@ the coordinator's other work starves.
 from collections import deque
 from math import inf
 
-from msgspec import Struct
-from msgspec.structs import asdict, astuple, replace
+from msgspec.structs import replace
 
 from firstfault import records
 from firstfault.coordinator.decider.bookkeeper import Bookkeeper
@@ -26,18 +25,17 @@ from firstfault.evidence.batch import Batch, unseal
 from firstfault.evidence.events import Event
 from firstfault.job.spec import Job, timing_before
 from firstfault.observe.addresses import addresses_for
-from firstfault.observe.comparisons import lost_comparisons, nccl_failure, unverified
+from firstfault.observe.comparisons import lost_comparisons, unverified
 from firstfault.observe.observed import Suspect
 from firstfault.observe.roster import Roster
 from firstfault.records import Entry, Request
-from firstfault.recovery import finishes, snapshots
+from firstfault.recovery import finishes, pickles
 from firstfault.recovery.incidents import Incidents
-from firstfault.recovery.laggards import Laggards, Upset
+from firstfault.recovery.laggards import Laggards
 from firstfault.recovery.requests import Refused
 from firstfault.recovery.sit_out.core import SitOuts
 from firstfault.recovery.state import JobState
 from firstfault.recovery.supplies import Supplies
-from firstfault.report.costs import OpenCosts
 from firstfault.report.live import Live
 from firstfault.report.outlook import Outlook
 from firstfault.wire.messages import Ask, Heartbeat, Unheard
@@ -55,12 +53,6 @@ Effects = list[Send | Broadcast]
 Heard = tuple[str, Heartbeat | Batch]  # with its sender
 
 
-class _Saved(Struct):
-    state: JobState
-    costs: OpenCosts
-    upsets: dict[str, deque[Upset]]
-
-
 class Decider:
     def __init__(self, name: str, coordinators: tuple[str, ...], job: Job | None, now: Now) -> None:
         self.name = name
@@ -73,16 +65,11 @@ class Decider:
         self._open_evidence = OpenEvidence(self.state, self._roster)
         state, roster = self.state, self._roster
         supplies = self._supplies = Supplies(state, roster)
-        self._incidents = Incidents(state, roster, supplies, self._open_evidence.lagging_since_s)
-        self._sit_outs, self._laggards = SitOuts(state, roster), Laggards(state, roster, supplies)
+        self._incidents = Incidents(state, roster, supplies)
         self._investigation = Investigation(
-            state,
-            roster,
-            self._open_evidence,
-            self._incidents,
-            supplies,
-            self._sit_outs.may_be_late,
+            state, roster, self._open_evidence, self._incidents, supplies
         )
+        self._sit_outs, self._laggards = SitOuts(state, roster), Laggards(state, roster, supplies)
         self._stopwatch, self._bookkeeper = Stopwatch(), Bookkeeper(state)
         self._drafter = Drafter(
             state, roster, self._incidents, self._investigation, supplies,
@@ -146,9 +133,7 @@ class Decider:
                 self._early.append(batch)
             return []
         effects: Effects = []
-        # Sit-outs rest on heartbeats, so reports hurry the rules only while those are being read.
-        keeps_up = now.mono_s - self._roster.read_to_s <= self._roster.patience_s
-        if batch.telling and keeps_up:
+        if batch.telling:
             self._rests.shorten()
         for event in events:
             if (event.snapshot or event.fault) and not self._is_moot(event):
@@ -157,14 +142,12 @@ class Decider:
                 self._dispatcher.hlc = max(self._dispatcher.hlc, event.hlc)
                 first_fault = not self._open_evidence.has_faults
                 is_fault = self._open_evidence.add(event, now.mono_s)
-                if is_fault or (keeps_up and self._investigation.is_prime_suspect(event.host)):
+                if is_fault or self._investigation.is_prime_suspect(event.host):
                     self._rests.end(now.mono_s)
                 if is_fault and first_fault and self.active:
                     effects += self._investigation.on_first_fault(event.host)
                     self._gathered_at_s = now.mono_s + ANSWERS_S
                 self._think_by(now.mono_s + GATHER_S)
-            elif event.is_unknown_gpu_error:
-                self._drafter.on_event(event, now.mono_s)
         return effects
 
     def on_unheard(self, peer: str, unheard: Unheard, now: Now) -> Effects:
@@ -205,16 +188,13 @@ class Decider:
 
     def snapshot(self) -> bytes:
         """All that follows from the records alone. The rest is learned again from the hosts."""
-        return snapshots.dump(
-            _Saved(self.state, self._bookkeeper.costs.snapshot(), self._laggards.upsets)
-        )
+        return pickles.dump((self.state, self._bookkeeper.costs, self._laggards.upsets))
 
     def restore(self, snapshot: bytes, now: Now) -> None:
-        """In place of `on_chosen` for each record that it covers. Raises msgspec.DecodeError."""
-        state, costs, upsets = astuple(snapshots.load(snapshot, _Saved))
+        """In place of `on_chosen` for each record that the snapshot covers."""
+        state, costs, upsets = pickles.load(snapshot)
         self._laggards.restore(upsets)
-        for name, value in asdict(state).items():  # in place, since every part holds it
-            setattr(self.state, name, value)
+        vars(self.state).update(vars(state))  # in place, since every part holds it
         self._bookkeeper.restore(costs, now)
         self._drafter.forget_recorded_requests()
         self._roster.begin_lineage(state.job.timing)
@@ -309,15 +289,11 @@ class Decider:
             moving=self._outlook.is_moving(now.mono_s),
             quiet_s=self._outlook.quiet_s(),
             blocked=self._incidents.blocked if self.state.held() else None,
-            kept_steps=roster.kept_steps(self.state.view),
             checkpoint_trouble=next((troubles[h] for h in troubles if h in self.state.places), ""),
-            ready_spares=tuple((supply := self._supplies.at(now)).spares),
-            prepared=dict(supply.prepared),
+            ready_spares=tuple(self._supplies.at(now).spares),
             slow=self._laggards.slow,
-            slow_traffic=self._drafter.slow_traffic,
             phases=dict(roster.phases),
             unverified=unverified(self.state, roster),
-            nccl_failure=nccl_failure(self.state, roster),
             lost=lost_comparisons(self.state, roster),
             unwell={h: why for h in sorted(roster.idle) if (why := roster.beats[h].unwell)},
             refused=roster.refused,
@@ -337,8 +313,6 @@ class Decider:
 
     def _runs_ranks(self, host: str) -> bool:
         state = self.state
-        if not state.view.parked:
-            return state.running and host in state.places
         return state.running and not state.replicas_on([host]) <= set(state.view.parked)
 
     def _think_by(self, at_s: float) -> None:

@@ -31,7 +31,6 @@ from firstfault.recovery.planner import Planner
 from firstfault.recovery.requests import Refused, resolve
 from firstfault.recovery.returns import Diagnosing
 from firstfault.recovery.sit_out.core import SitOuts
-from firstfault.recovery.slow_links import SlowLinks
 from firstfault.recovery.state import JobState
 from firstfault.recovery.supplies import Supplies
 from firstfault.recovery.upkeep import Upkeep
@@ -61,7 +60,6 @@ class Drafter:
         self._stopwatch, self._bookkeeper = stopwatch, bookkeeper
         self._fatal_records = FatalRecords(state, first_job)
         self._wrong_numbers = WrongNumbers(state, roster, supplies)
-        self._slow_links = SlowLinks(state, roster, supplies)
         self._diagnosing = Diagnosing(state, roster, supplies)
         self._ending = JobEnd(state, roster)
         self._upkeep = Upkeep(state, roster, supplies, first_job, sit_outs.apart)
@@ -71,10 +69,6 @@ class Drafter:
     @property
     def waiting_for(self) -> str:
         return self._incidents.waiting_for or self._upkeep.waiting_for
-
-    @property
-    def slow_traffic(self) -> str:
-        return self._slow_links.note
 
     def hear(self, host: str, beat: Heartbeat, previous: Heartbeat | None) -> float:
         """Returns how soon it calls for a new draft."""
@@ -86,11 +80,11 @@ class Drafter:
             self._ending.hear(host, beat)
         if beat.refusal and self._ending.hear_refusal(beat):
             return 0.0
-        return GATHER_S if has_changed or self._tells_of_a_move(beat, previous) else inf
+        return GATHER_S if has_changed else inf
 
     def look(self, now_s: float) -> list[Send]:
-        """Returns the asks for the tests of the open diagnoses, and for timed transfers."""
-        return self._diagnosing.look(now_s) + self._slow_links.look(now_s)
+        """Returns the asks for the tests of the open diagnoses."""
+        return self._diagnosing.look(now_s)
 
     def on_event(self, event: Event, now_s: float) -> None:
         self._fatal_records.add(event, now_s)
@@ -103,7 +97,6 @@ class Drafter:
         if entry.lost:
             self._fatal_records.forget_after(self._state.slot)
         self._incidents.on_record(entry.record)
-        self._slow_links.on_record(entry.record)
         self._upkeep.on_record(entry.record, now_s)
         self.forget_recorded_requests()
 
@@ -125,10 +118,7 @@ class Drafter:
         """Raises Refused if it would be refused now. It is checked again when its turn comes."""
         if len(self._requests) + len(self._refusals) >= MAX_REQUESTS:
             raise Refused(f"{MAX_REQUESTS} requests are already waiting")
-        # Only the hosts know which checkpoints there are, and its turn comes once they are heard.
-        is_heard = self._roster.has_heard_enough(self._state.known, now.mono_s)
-        if is_heard or not (isinstance(request, records.FullRestart) and request.rollback):
-            self._resolve(request, now)
+        self._resolve(request, now)
         self._requests[request_id] = request, actor
 
     def take_refusal(self, request_id: str) -> Refused | None:
@@ -142,15 +132,6 @@ class Drafter:
         recorded = self._state.requests
         self._requests = {key: each for key, each in self._requests.items() if key not in recorded}
 
-    def _tells_of_a_move(self, beat: Heartbeat, previous: Heartbeat | None) -> bool:
-        view = self._state.view
-        if not (view.prepared and previous):
-            return False
-        is_moving = any(view.preparation_of(duty.replica) for duty in beat.duties)
-        return beat.successor != previous.successor or (
-            is_moving and _steps(beat) != _steps(previous)
-        )
-
     def _urgent_record(self, now: Now) -> Record | None:
         case = self._investigation.case
         record: Record | None = self._fatal_records.next_record(now)
@@ -158,7 +139,7 @@ class Drafter:
             return record
         record = (
             self._ending.end(now.mono_s)
-            or self._upkeep.unless_of_a_canary(self._incidents.next_record(case, now), now)
+            or self._incidents.next_record(case, now)
             or self._end_without_a_verdict(now)
             or self._sit_outs.next_record()
         )
@@ -178,7 +159,6 @@ class Drafter:
             or self._upkeep.next_record(self._investigation.suspected | claimed, now)
             or self._wrong_numbers.next_record(now)
             or self._laggards.next_record(now)
-            or self._slow_links.next_record(now)
             or self._bookkeeper.next_record(now)
             or self._diagnosing.next_record(now)
         )
@@ -212,10 +192,6 @@ class Drafter:
             return record
         closings = self._incidents.last_closings(self._investigation.case, now)
         return replace(record, closings=closings)
-
-
-def _steps(beat: Heartbeat) -> list[tuple[int, bool]]:
-    return [(duty.step, duty.between_steps) for duty in beat.duties]
 
 
 def _phases(beat: Heartbeat) -> list[str]:

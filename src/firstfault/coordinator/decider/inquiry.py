@@ -1,9 +1,7 @@
 """Asks agents for the evidence that is missing: probes, relayed reports and fresh positions."""
 
-from collections import defaultdict
 from collections.abc import Collection, Sequence
 from functools import cache
-from heapq import nlargest
 from itertools import islice, product
 from zlib import crc32
 
@@ -45,9 +43,7 @@ class Inquiry:
         """
         relay = self._assign(unseen[:MAX_TARGETS], (), now_s)
         tested = [*left, *self._replacements()][:MAX_TARGETS]
-        are_late = self._open_evidence.agents_are_late
-        needed = sorted(case.needs.witnesses.difference(tested)) if case else []
-        tested += needed[:FEW_HOSTS] if are_late else needed
+        tested += sorted(case.needs.witnesses.difference(tested)) if case else []
         probe = self._assign(tested, case.needs.witnesses if case else (), now_s)
         for host in returning[:MAX_TARGETS]:
             start, count = crc32(host.encode()), len(vouchers)
@@ -57,12 +53,10 @@ class Inquiry:
                 probe.setdefault(voucher, set()).add(host)
         refresh: Collection[str] = ()
         report: Collection[str] = ()
-        watch, handshakes = set(pulled), dict[str, set[str]]()
+        watch = set(pulled)
         if case:
-            handshakes = _with_controls(relay, case.needs.kernels)
             refresh = case.needs.ages if len(case.needs.ages) <= FEW_HOSTS else ()
-            paths = _thinned(case.needs.probes) if are_late else case.needs.probes
-            for prober, targets in paths.items():
+            for prober, targets in case.needs.probes.items():
                 probe.setdefault(prober, set()).update(targets)
             report, watch = case.needs.reports, watch | self._worth_watching(case)
         settle_s = self._state.job.timing.settle_s
@@ -75,7 +69,6 @@ class Inquiry:
                 host in report,
                 host in watch,
                 host in refresh,
-                handshake=tuple(sorted(handshakes.get(host, ()))),
             )
             last, at_s = self._asked.get(host, (None, now_s))
             every_s = report_every_s if ask.report else settle_s / (4 if ask.refresh else 2)
@@ -109,7 +102,7 @@ class Inquiry:
         if place is None:
             return []
         replica = min(state.topology.replicas_at(place))
-        nearest = sorted(state.topology.places_of_world(replica), key=lambda at: abs(at - place))
+        nearest = sorted(state.topology.places_of(replica), key=lambda other: abs(other - place))
         holders = (state.view.holder(state.job, other) for other in nearest[:FEW_HOSTS])
         return [holder for holder in holders if holder]
 
@@ -144,26 +137,3 @@ class Inquiry:
                     if len(chosen) == WITNESSES:
                         break
         return assigned
-
-
-def _thinned(probes: dict[str, set[str]]) -> dict[str, set[str]]:
-    """If they are many, a few of each target's, for the targets that most hosts are to probe."""
-    if sum(map(len, probes.values())) <= WITNESSES * MAX_TARGETS:
-        return probes
-    probers, kept = defaultdict[str, list[str]](list), defaultdict[str, set[str]](set)
-    for prober, targets in sorted(probes.items()):
-        for target in targets:
-            probers[target].append(prober)
-    for target in nlargest(MAX_TARGETS, probers, key=lambda each: (len(probers[each]), each)):
-        for prober in probers[target][:WITNESSES]:
-            kept[prober].add(target)
-    return kept
-
-
-def _with_controls(assigned: dict[str, set[str]], kernels: set[str]) -> dict[str, set[str]]:
-    """The handshakes that each witness tries. The next witness shows that they work at all."""
-    asked = {by: ours for by, targets in sorted(assigned.items()) if (ours := targets & kernels)}
-    witnesses = list(asked)
-    for witness, control in zip(witnesses, witnesses[1:] + witnesses[:1], strict=True):
-        asked[witness].update({control} - {witness})
-    return asked

@@ -3,11 +3,8 @@
 Each look builds a bundle afresh, so a verdict depends on nothing that its bundle does not hold.
 """
 
-from collections.abc import Callable, Iterator
 from functools import partial
 from heapq import nlargest
-from itertools import islice
-from math import inf
 
 from msgspec.structs import replace
 
@@ -27,7 +24,6 @@ from firstfault.coordinator.decider.pull import Pull
 from firstfault.coordinator.decider.silences import Silences
 from firstfault.effects import Send
 from firstfault.evidence.events import Event
-from firstfault.job.spec import MIN_STOP_S
 from firstfault.job.view import View
 from firstfault.observe.roster import Roster
 from firstfault.records import Plan
@@ -52,7 +48,6 @@ class Investigation:
         open_evidence: OpenEvidence,
         incidents: Incidents,
         supplies: Supplies,
-        may_be_late: Callable[[str, float], bool],
     ) -> None:
         self._state, self._roster = state, roster
         self._open_evidence, self._incidents = open_evidence, incidents
@@ -60,9 +55,8 @@ class Investigation:
         self._pull = Pull(state, open_evidence)
         self._silences = Silences(state, roster, open_evidence)
         self._leavers = Leavers(state, roster)
-        self._supplies, self._may_be_late = supplies, may_be_late
+        self._supplies = supplies
         self._patience, self._clocks = Patience(), StallClocks()
-        self._ready_by_s: dict[int, float] = {}  # by replica, after its latest plan
         self._troubled: list[tuple[str, ...]] = []
         self.case: Case | None = None  # None while all is quiet, and from a record to the next look
         self.suspected: set[str] = set()  # the hosts at which waiting ended, at the last look
@@ -72,15 +66,10 @@ class Investigation:
         gone = self._leavers.describe(unheard_s, now_s)
         probed = [host for host in unheard_s if host in self._leavers]
         unheard_s = {host: for_s for host, for_s in unheard_s.items() if host in self._state.places}
-        case = self._examine(unheard_s, gone, now_s)
-        self.forget_case()
-        self.case = case
+        case = self.case = self._examine(unheard_s, gone, now_s)
         self.suspected = {host for lead in case.leads for host in lead.hosts} if case else set()
         self._troubled = [hosts for hosts, _ in case.open_ends()] if case else []
-        moved_at_s = partial(self._roster.all_moved_at_s, now_s=now_s)
-        self._clocks.look(case, moved_at_s, self._roster.listening_since_s, now_s)
-        if case and not self._state.has_trained and being_checked(self._state, self._roster, now_s):
-            self._clocks.excuse_start_up()
+        self._clocks.look(case, partial(self._roster.all_moved_at_s, now_s=now_s), now_s)
         unseen = self._unseen(case, unheard_s, now_s)
         returning = returns.candidates(self._state, self._roster, now_s)
         vouchers = witnesses(self._state, self._roster, now_s)[0] if returning else []
@@ -104,14 +93,10 @@ class Investigation:
 
     def on_plan(self, plan: Plan, before: View, now_s: float) -> None:
         self._clocks.answer(plan.replicas)
-        self._silences.on_restart(plan.replicas, now_s)
-        self._ready_by_s.update(dict.fromkeys(plan.replicas, now_s + self._roster.timing.resync_s))
         self._leavers.on_plan(plan, before, self._silences.served, now_s)
 
     def forget_case(self) -> None:
         """It was of an earlier state."""
-        if self.case:
-            self.case.leads = []  # they may refer to it, and it would then never be freed
         self.case = None
 
     def follows(self, host: str) -> bool:
@@ -161,7 +146,6 @@ class Investigation:
         late = [
             h for h, late_s in unheard_s.items() if late_s > patience_s and h in self._state.places
         ]
-        late = [host for host in late if not self._may_be_late(host, unheard_s[host])]
         return sorted(late, key=unheard_s.__getitem__, reverse=True)
 
     def _examine(
@@ -180,8 +164,7 @@ class Investigation:
             now_s,
         )
         shared = self._incidents.shared(self.case)
-        slow_to_start = tuple(islice(self._slow_to_start(now_s), PRIME_SUSPECTS))
-        if not state.running or (open_evidence.quiet and not (unheard_s or gone or slow_to_start)):
+        if not state.running or (open_evidence.quiet and not (unheard_s or gone)):
             open_evidence.ended_s([], now_s)
             return None
         events = open_evidence.events(now_s)
@@ -199,11 +182,9 @@ class Investigation:
             loudest=(loudest, errors) if errors > runner_up else None,
             moving=roster.is_moving(now_s),
             ended_s=open_evidence.ended_s(events, now_s),
-            report_ages_s=open_evidence.report_ages_s(now_s),
             ruled=self._incidents.ruled(),
             precedents=self._incidents.precedents(events),
             leavers=gone,
-            slow_to_start=slow_to_start,
             communicates=state.has_ever_trained,
             shared=shared,
             unasked=self._pull.untold_ends,
@@ -211,16 +192,6 @@ class Investigation:
             refines=next(unproved, None) or self._overtook(events),
         )
         return examine(bundle)
-
-    def _slow_to_start(self, now_s: float) -> Iterator[str]:
-        """Nothing says how long a job's first start should take."""
-        state, roster = self._state, self._roster
-        starting = state.replicas.untrained if state.has_ever_trained else frozenset()
-        late = {each for each in starting if now_s > self._ready_by_s.get(each, -inf)}
-        for host in sorted(roster.phases) if late else ():
-            duties = (each for each in roster.beats[host].duties if each.replica in late)
-            if any(each.phase == "loading" and each.most_still_s > MIN_STOP_S for each in duties):
-                yield host
 
     def _overtook(self, events: list[Event]) -> int | None:
         """The latest verdict, if it named nobody while a fatal record was already on its way."""

@@ -22,8 +22,7 @@ class OpenEvidence:
     def __init__(self, state: JobState, roster: Roster) -> None:
         self._state, self._roster = state, roster
         self._latest: dict[str, Event] = {}
-        self._unspent: dict[str, Event] = {}  # those that a bundle may yet need
-        self._arrived_at_s: dict[str, float] = {}  # each of the latest
+        self._arrived_at_s: dict[str, float] = {}  # each of those
         self._first_symptom: dict[str, Event] = {}  # in the latest view that a host logged one in
         self._port_records: dict[str, Event] = {}
         self._faults: dict[str, dict[str, Event]] = {}  # host -> id -> event
@@ -31,7 +30,6 @@ class OpenEvidence:
         self.cut_off: dict[str, None] = {}  # hosts with a port down, or a probe that fails
         self.lagging_since_s: dict[str, float] = {}  # hosts whose latest snapshot has not come
         self._ended_at_s: dict[str, float] = {}  # when a process's end there became known
-        self._gave_up: dict[str, None] = {}  # hosts with a rank that has
 
     @property
     def quiet(self) -> bool:
@@ -42,15 +40,6 @@ class OpenEvidence:
     @property
     def has_faults(self) -> bool:
         return bool(self._faults)
-
-    @property
-    def agents_are_late(self) -> bool:
-        return self._roster.late_agents.are_many
-
-    @property
-    def slack_s(self) -> float:
-        """How late many agents' heartbeats are."""
-        return self._roster.late_agents.slack.extra_s
 
     def skips(self, batch: Batch) -> bool:
         """Whether it holds only reports, and a later one is on its way. This clears a backlog."""
@@ -73,10 +62,6 @@ class OpenEvidence:
         hosts = (event.host for event in events if event.fault or _shows_termination(event))
         self._ended_at_s = {host: self._ended_at_s.get(host, now_s) for host in hosts}
         return {host: now_s - at_s for host, at_s in self._ended_at_s.items()}
-
-    def report_ages_s(self, now_s: float) -> dict[str, float]:
-        hosts = () if self._gave_up.keys().isdisjoint(self.stalled.keys()) else self.stalled
-        return {h: now_s - self._arrived_at_s[h] for h in hosts if self.is_current(h, now_s)}
 
     def forget_faults_after(self, slot: int) -> None:
         for host, faults in list(self._faults.items()):
@@ -110,7 +95,6 @@ class OpenEvidence:
         if not self._supersedes(event):
             return
         self._latest[host], self._arrived_at_s[host] = event, now_s
-        self._unspent[host] = event
         if self._has_latest(host):
             self.lagging_since_s.pop(host, None)
         elif host in self.lagging_since_s:
@@ -125,7 +109,6 @@ class OpenEvidence:
         )
         failing = any(probe.result == "silent" for probe in snapshot.probes)
         _mark(self.stalled, host, stalled and self._has_a_part(host))
-        _mark(self._gave_up, host, any(each.state == "failed" for each in snapshot.positions))
         _mark(self.cut_off, host, failing or snapshot.port_down_s is not None)
         for probe in snapshot.probes:
             roster.hear_of(probe, now_s)
@@ -181,10 +164,9 @@ class OpenEvidence:
     def events(self, now_s: float) -> list[Event]:
         beats = self._roster.beats
         reports: list[Event] = []
-        for host, event in list(self._unspent.items()):
+        for host, event in self._latest.items():
             snapshot = event.snapshot
             if snapshot is None or self._is_spent(host, snapshot):
-                del self._unspent[host]
                 continue
             if self.is_current(host, now_s) and event.incarnation == beats[host].incarnation:
                 reports.append(event)

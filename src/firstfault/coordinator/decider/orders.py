@@ -2,7 +2,6 @@
 
 Orders amend those of a few records ago, so their size does not grow with the swaps that the job has
 had. An agent that holds nothing as recent ignores them, and its next heartbeat gets it the whole.
-An agent that still lags may be too busy to read, so the wait before each further copy doubles.
 
 An agent may have lost its disk, so it cannot be the one to know whether a rank has started. Its
 first orders let it start only ranks that have not trained, by the ledger, and that its host has not
@@ -30,14 +29,12 @@ from firstfault.wire.messages import GROWING, Heartbeat, Orders, PackedJob
 
 # A heartbeat this soon after an announcement may have crossed it, or the fan-out may be under way.
 IN_FLIGHT_S, IN_FLIGHT_S_PER_HOST = 0.1, 2e-5
-MAX_RESEND_SETTLES = 2
 AMENDED_RECORDS = 3  # so an agent that missed two in a row can still use the next
 WITNESSES = 3  # two must object to a restore, and one may be away
 
 _V = TypeVar("_V")
 _NOT_FOR_AGENTS = (
     records.Dismiss
-    | records.Lasted
     | records.Close
     | records.Return
     | records.Pause
@@ -63,8 +60,6 @@ class Dispatcher:
         self._packed: dict[int, PackedJob] = {}  # by the slot at which the job began
         self._ran: dict[str, set[tuple[int, int]]] = {}  # by host: replicas, with generations
         self._blank: dict[str, tuple[int, float]] = {}  # an agent with no memory, and its wait
-        # By host: what it lacked, and when that was first and last sent again.
-        self._resent: dict[str, tuple[object, float, float]] = {}
         self._echoed_at: dict[str, int] = {}  # host -> the slot at its latest echo
         self._doubted: dict[str, Heartbeat] = {}  # of agents that may have seen such records
 
@@ -93,8 +88,6 @@ class Dispatcher:
         if astray := {host for host, beat in self._doubted.items() if state.contradicts(beat)}:
             hosts = [host for host in hosts if host not in astray]
         is_quiet = isinstance(record, records.Diagnosed) and not record.links_to_ns
-        if isinstance(record, records.Ruling):  # an early one comes as the job regroups
-            is_quiet = record.verdict.findings[0].early and not (record.plan or record.closings)
         if is_quiet or isinstance(record, _NOT_FOR_AGENTS | records.Checkpointed):
             writer = self._writer(hosts) if isinstance(record, records.Checkpointed) else ()
             heard = (h for h in hosts if self._roster.is_heard(h, now_s))
@@ -127,20 +120,9 @@ class Dispatcher:
             return []
         if state.contradicts(beat):
             return []
-        lack = beat.incarnation, beat.slot, self.changed_at_slot
-        was, first_s, last_s = self._resent.get(host, (None, now_s, now_s))
-        if was != lack:
-            first_s = last_s = now_s
-        if now_s - last_s < min(last_s - first_s, MAX_RESEND_SETTLES * state.job.timing.settle_s):
-            return []
-        sends: list[Send | Broadcast]
         if lacks_job or beat.slot < self._recent[0][0]:
-            sends = self._whole_orders(host, beat, lacks_job, now_s)
-        else:
-            sends = [Send(host, self._amended())]
-        if sends:
-            self._resent[host] = lack, first_s, now_s
-        return sends
+            return self._whole_orders(host, beat, lacks_job, now_s)
+        return [Send(host, self._amended())]
 
     def _whole_orders(
         self, host: str, beat: Heartbeat, with_job: bool, now_s: float
@@ -206,7 +188,7 @@ class Dispatcher:
     def _packed_job(self) -> PackedJob:
         state = self._state
         if state.begun not in self._packed:
-            self._packed = {state.begun: PackedJob.of(state.first_job)}
+            self._packed = {state.begun: PackedJob.of(state.job)}
         return self._packed[state.begun]
 
     def _orders(self, *, with_job: bool) -> Orders:

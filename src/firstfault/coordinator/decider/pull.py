@@ -12,7 +12,7 @@ stall is over, so no report that the rules see is stale.
 | The rest | Only if the answers so far lead nowhere, and then some at a time |
 
 Answers that are on their way count against these limits. So a coordinator that falls behind asks
-for less, as does one whose agents are late.
+for less.
 """
 
 from collections.abc import Iterable
@@ -60,9 +60,8 @@ class Pull:
         out = self._out_of_the_view()
         asked = [host for host in out if host in ends or host in waits]
         on_their_way = len(self._open_evidence.lagging_since_s)
-        slack_s = self._open_evidence.slack_s  # an ask and its answer may each be so late
-        if now_s - self._untold_since_s >= self._patience_s(case) + 2 * slack_s:
-            room = max(SAMPLE_HOSTS, 0 if slack_s else MAX_ASKED_HOSTS - on_their_way)
+        if now_s - self._untold_since_s >= self._patience_s(case):
+            room = max(SAMPLE_HOSTS, MAX_ASKED_HOSTS - on_their_way)
             return self._first(chain(asked, ends, waits), room, now_s)
         room = SAMPLE_HOSTS - len(self._open_evidence.stalled.keys() - out) - on_their_way
         is_crowd = len(ends) > SAMPLE_HOSTS

@@ -5,7 +5,6 @@ went on with that host's ranks. Once that is known, it holds until the agent is 
 the job is restarted meanwhile. So does the host's last report, until something shows otherwise.
 """
 
-from collections.abc import Iterable
 from math import inf
 
 from msgspec.structs import replace
@@ -15,7 +14,6 @@ from firstfault.attribution.facts import is_held
 from firstfault.coordinator.decider.open_evidence import OpenEvidence
 from firstfault.job.spec import OVERDUE_FACTOR
 from firstfault.observe.roster import Roster
-from firstfault.recovery.sit_out.core import held_the_job_up
 from firstfault.recovery.state import JobState
 
 
@@ -25,16 +23,10 @@ class Silences:
         self.served: set[str] = set()
         self._was_away: set[str] = set()  # it answered no probe for a part of this silence
         self._stopped_at_s = -inf
-        self._restarted_at_s: dict[int, float] = {}  # by replica
-        self._missed: dict[str, tuple[float, float]] = {}  # since when, and what steps took then
-
-    def on_restart(self, replicas: Iterable[int], now_s: float) -> None:
-        self._restarted_at_s.update(dict.fromkeys(replicas, now_s))
 
     def forget(self, host: str) -> None:
         self.served.discard(host)
         self._was_away.discard(host)
-        self._missed.pop(host, None)
 
     def describe(
         self, unheard_s: dict[str, float], troubled: list[tuple[str, ...]], now_s: float
@@ -62,7 +54,6 @@ class Silences:
         dropped = {
             host for each in state.replicas.sitting.values() for host in each.hosts
         } - self._was_away
-        unanswered_by = self._roster.unanswered_by(now_s)
         marked = (
             replace(
                 each,
@@ -70,39 +61,11 @@ class Silences:
                 unheard_s=unheard_s[each.host],
                 dropped=each.host in dropped,
                 kernel_answers=self._roster.kernel_answers(each.host, now_s),
-                unanswered_by=unanswered_by.get(each.host, ()),
-                missed_s=self._missed_s(each.host, now_s),
-                awaited_s=self._awaited_s(each.host, now_s),
                 never_heard=each.host not in self._roster.beats,
             )
             for each in silences
         )
         return tuple(self._with_last_report(each, now_s) for each in marked)
-
-    def _missed_s(self, host: str, now_s: float) -> float | None:
-        """The others had waited for about a settle time before they went on.
-
-        If their steps go on taking that much longer, they had waited for something else.
-        """
-        state, roster, sitting = self._state, self._roster, self._state.replicas.sitting
-        replicas, settle_s = state.replicas_on([host]), state.job.timing.settle_s
-        if not all(r in sitting and held_the_job_up(host, sitting[r]) for r in replicas):
-            return 0.0
-        if host not in roster.beats:
-            return None
-        step_s = roster.motion.step_s(roster.timing)
-        since_s, usual_s = self._missed.setdefault(host, (now_s - settle_s, step_s))
-        if roster.motion.has_slowed_to(usual_s + settle_s):
-            self._missed[host] = (since_s := inf), usual_s
-        return max(0.0, now_s - since_s)
-
-    def _awaited_s(self, host: str, now_s: float) -> float | None:
-        """Each restart in vain doubles the wait, since the next host's agent may sleep too."""
-        replica = min(self._state.replicas_on([host]), default=None)
-        if replica is None or replica not in self._restarted_at_s:
-            return None
-        extra = (1 << self._state.replicas[replica].healing_retries) - 1
-        return now_s - self._restarted_at_s[replica] - extra * self._roster.timing.stall_limit_s
 
     def _stands_by(self, host: str, troubled: list[tuple[str, ...]], now_s: float) -> bool:
         """Whether its kernel runs, and another host's trouble keeps its ranks from showing that."""
@@ -110,7 +73,7 @@ class Silences:
         if not (ours <= state.replicas.sitting.keys() and self._roster.kernel_answers(host, now_s)):
             return False
         others = (other for hosts in troubled if host not in hosts for other in hosts)
-        return ours <= state.topology.closure(state.replicas_on(others))
+        return ours <= state.replicas_on(others)
 
     def _with_last_report(self, silence: Silence, now_s: float) -> Silence:
         state, timing = self._state, self._roster.timing

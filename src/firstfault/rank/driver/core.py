@@ -15,8 +15,6 @@ and then waits in `offer` or `leave`. Nothing interrupts it. All else happens in
    If it has missed no step, it has nothing to copy, and the gradient that it offers counts.
 6. A copy begins only at a step boundary. A member that a regroup finds with no state waits for one.
 7. A rank that doubts a sum *holds* the step, until batches have been repeated: see `doubt`.
-8. A *prepared process* has a ticket and no generation. It warms up in a view of its own, and the
-   driver says nothing to anyone. Once it is parked, and a plan has adopted it, it regroups.
 
     starting ──► regrouping ──► stepping          (any) ──► ended
                    ▲   └──► out ───┘│
@@ -29,7 +27,7 @@ from msgspec.structs import replace
 
 from firstfault.evidence.positions import Op, RankState
 from firstfault.job.topology import Topology
-from firstfault.job.view import Checkpoint, View, is_ticket
+from firstfault.job.view import Checkpoint, View
 from firstfault.rank.driver import effects, messages
 from firstfault.rank.driver.absence import Absence
 from firstfault.rank.driver.doubt import NO_DOUBT, Doubt
@@ -49,7 +47,7 @@ from firstfault.rank.driver.rescue import Rescue
 from firstfault.rank.driver.script import Script
 from firstfault.rank.driver.stepping import Stepping
 from firstfault.rank.driver.tree import Exchange, Reduction
-from firstfault.rank.fence import Fence, Sender
+from firstfault.rank.fence import Fence, Sender, outdated
 from firstfault.rank.progress import Progress
 from firstfault.rank.routes import Routes, twins_that_left
 
@@ -74,18 +72,15 @@ class Driver:
     def __init__(
         self, topology: Topology, sender: Sender, view: View, host: str, checkpoint_steps: int
     ) -> None:
-        """`topology` is kept at the latest view's number of replicas."""
-        topology.set_replicas(view.span or topology.job.dp)
         self.topology, self.sender, self._host = topology, sender, host
         self.replica, self._checkpoint_steps = topology.replica(sender.rank), checkpoint_steps
-        fenced, self._announced = view.has_ended(self.replica, sender.generation), view
-        view = self._as_its_own(view)
         self.fence = Fence(topology, view)
         self.latest = view  # the highest view known
         self._exchange = Exchange(sender)
         self._script = Script(self._exchange)
         self._state = self._script.state
         self._stepping = self._part_in(view)
+        fenced = outdated(view, self.replica, sender.generation)
         self.phase: Phase = "ended" if fenced else "starting"
         # After a reboot a rank has no state, even if it needs no peer.
         loads = sender.generation == view.lineage and not view.under_way
@@ -106,16 +101,6 @@ class Driver:
     def view(self) -> View:
         """The one that it acts in."""
         return self._stepping.routes.view
-
-    @property
-    def is_prepared(self) -> bool:
-        return is_ticket(self.sender.generation)
-
-    @property
-    def awaits_a_plan(self) -> bool:
-        """Whether its replica's original may still train."""
-        ticket = self.sender.generation
-        return is_ticket(ticket) and self._announced.started_as(self.replica) != ticket
 
     @property
     def step(self) -> int:
@@ -154,7 +139,7 @@ class Driver:
     def unanswered(self) -> bool:
         """While this holds, call `resend` every `RESEND_S`."""
         unchecked = self._absence is not None and not self._absence.is_checked
-        waits = self._script.waits == "start" or self._stepping.is_put_off or unchecked
+        waits = self._script.waits == "start" or self._stepping.leave_is_put_off or unchecked
         retries = self._stepping.group is not None and self._stepping.group.is_to_retry
         return (waits or retries) and self.phase != "ended"
 
@@ -167,10 +152,7 @@ class Driver:
             if step is not None:
                 self._state.load(Mark(step if alike else UNALIGNED, NOTHING), NOTHING)
                 self._state.has_begun = True
-            if self.is_prepared:
-                self._script.answer(effects.Begin(0, warm_up=True))
-            else:
-                self._regroup(self._stepping)
+            self._regroup(self._stepping)
         return self._advance()
 
     def offer(self) -> list[Effect]:
@@ -197,10 +179,6 @@ class Driver:
         """The shell has seen all its shards in the folder, so it need not wait for a vote."""
         self._script.saves.learn(complete)
         return self._advance()
-
-    def expect_break(self, checkpoint: Checkpoint) -> list[Effect]:
-        self._script.saves.at_break = checkpoint
-        return []
 
     # From the group across replicas.
 
@@ -267,7 +245,7 @@ class Driver:
         return self._advance()
 
     def resend(self) -> list[Effect]:
-        self._stepping.is_put_off = False
+        self._stepping.leave_is_put_off = False
         if self._stepping.group:
             self._stepping.group.retry()
         if self._absence:
@@ -280,9 +258,8 @@ class Driver:
 
     def progress(self, own: Progress) -> Progress:
         """Adds the driver's part to what the shell knows of its training thread."""
-        view = self.latest if self._absence or self.is_prepared else self.view
-        pending = self.pending()
-        state, has_sum = self.state(own.state), self._state.held is not None
+        view, pending = self.latest if self._absence else self.view, self.pending()
+        state, is_prepared = self.state(own.state), self._state.held is not None
         # A joiner has skipped whatever its twins did between the last step and this one.
         script, has_begun = self._script, self._state.has_begun
         joining = script.is_joiner or (script.is_parked and not has_begun)
@@ -297,17 +274,16 @@ class Driver:
             regroup=view.regroup,
             step=max(self.step, script.copied_step if runs_with_the_job else 0),
             # Twins compare this, so a repeated reduction adds nothing to it.
-            enqueued=enqueued + (len(pending) + has_sum if pending else 0),
+            enqueued=enqueued + (len(pending) + is_prepared if pending else 0),
             state=state,
             pending=own.pending + pending,
             done=own.done | self._exchange.done,
             noticed=own.noticed or state == "failed",
             trained=self.trained,
             joining=joining,
-            prepared="ready" if self.is_prepared and script.is_parked else own.prepared,
             warming_up=(own.state, state) == ("running", "loading") and not self._script.waits,
             stepped_at_s=stepped_at_s,
-            checkpoint=self._script.saves.published,
+            checkpoint=self.checkpoint,
             refused=self.fence.refused,
             awaits=self.awaits()[:MAX_AWAITS] if pending else own.awaits,
             familiar=pending[0].channel in self._exchange.familiar if pending else own.familiar,
@@ -323,7 +299,7 @@ class Driver:
         if self._is_ready:
             return "ready"
         is_stranded = self.phase == "stepping" and not self._stepping.working
-        lacks_state = (self._absence or self.is_prepared) and self._state.decided == NOWHERE
+        lacks_state = self._absence is not None and self._state.decided == NOWHERE
         return "loading" if lacks_state or is_stranded or waits == "start" else own
 
     def pending(self) -> tuple[Op, ...]:
@@ -353,23 +329,6 @@ class Driver:
         routes = Routes(self.topology, opening(view), self.sender.rank)
         return Stepping(self.topology, routes, self._script, self._exchange)
 
-    def _as_its_own(self, view: View) -> View:
-        return (view.as_prepared(self.sender.generation) if self.is_prepared else None) or view
-
-    def _take_generation(self) -> None:
-        """Not sooner, since its replica's other ranks may be warming up with it."""
-        view = self.latest = self._announced
-        sender = replace(self.sender, generation=view.generation(self.replica))
-        self.sender = self._exchange.sender = sender
-        self.fence.learn(view)
-        self._script.is_adopted = True
-        self._exchange.effects += [effects.Adopted(), effects.Learned(view)]
-        stepping = self._part_in(view)
-        if peers := stepping.routes.gossips_to(""):
-            self._exchange.effects.append(Post(peers, News(sender, view)))
-        self._regroup(stepping)
-        self._receive_early()
-
     def _group(self, number: int) -> Group | None:
         group = self._stepping.group
         return group if group and group.number == number and self.phase != "ended" else None
@@ -377,17 +336,14 @@ class Driver:
     def _learn(self, view: View, told_host: str = "") -> None:
         if view.number <= self.latest.number:
             return
-        self._announced, self.latest, out = view, self._as_its_own(view), self._exchange.effects
-        self.topology.set_replicas(view.span or self.topology.job.dp)
-        self.fence.learn(self.latest)
-        out.append(effects.Learned(self.latest))
+        self.latest, out = view, self._exchange.effects
+        self.fence.learn(view)
+        out.append(effects.Learned(view))
         if self.phase == "ended":
             return
-        if view.has_ended(self.replica, self.sender.generation):
+        if outdated(view, self.replica, self.sender.generation):
             self.phase = "ended"  # it keeps its position, which may be evidence
             out.append(effects.Fenced())
-            return
-        if self.is_prepared:
             return
         if view.regroup != self.view.regroup:
             stepping = self._part_in(view)
@@ -400,9 +356,6 @@ class Driver:
                 self._regroup(stepping)
         elif self._absence:
             self._absence.learn(view)
-        self._receive_early()
-
-    def _receive_early(self) -> None:
         early, self._early = self._early, []
         for message in early:
             self._receive(message)
@@ -412,9 +365,8 @@ class Driver:
             return self._learn(message.view)
         if isinstance(message, Word):
             self._learn(message.view)
-        number = NOTHING if isinstance(message, Word | Check | Checked) else message.view
-        if self.is_prepared or number > self.latest.number:
-            # Only a later view can say whether its sender may act.
+        elif not isinstance(message, Check | Checked) and message.view > self.latest.number:
+            # Only that view can say whether its sender may act.
             if len(self._early) < MAX_EARLY_MESSAGES:
                 self._early.append(message)
             return None
@@ -440,8 +392,6 @@ class Driver:
 
     def _advance(self) -> list[Effect]:
         """Does all that can be done now."""
-        if self.phase == "starting" and self._script.is_parked and not self.awaits_a_plan:
-            self._take_generation()
         if self._stepping.group and self.phase != "ended":
             self._stepping.group.advance()
         if self.phase == "regrouping":

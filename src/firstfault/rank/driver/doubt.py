@@ -9,20 +9,11 @@ its doubt instead. The vote adds up all doubts, and every rank then does the sam
 
 A doubt only grows, and one that adds nothing holds nothing, so a step is held only so often. A
 regroup forgets it. The shell then raises whatever it still doubts, and the repeats run again.
-
-If the twins' shares of a step's batches do not fit together, they *deal* those anew. Each rank
-knows its new share before it votes, so the vote ends with all of them being told to offer *more*.
-A doubt that has all begin *anew* takes the place of every other, which may rest on spoiled passes.
-
-A replica that is alone may instead *wait* for a twin. That is not kept: each such vote lets in any
-replica that is ready, and the shell is asked again.
 """
 
 from typing import NamedTuple
 
 from msgspec import Struct
-
-from firstfault.evidence.comparisons import Onset
 
 
 class Repeat(NamedTuple):
@@ -39,13 +30,6 @@ class Doubt(Struct, frozen=True, array_like=True, omit_defaults=True):
     sums: int = 0  # that have come out wrong
     unverified: str = ""  # why replicas cannot be compared
     cannot_repeat: bool = False  # some rank could not put an attempt back, so none is run again
-    waits: bool = False
-    onsets: frozenset[Onset] = frozenset()  # so that each rank of a replica learns of all
-    traced: int = 0  # the number of repeats after which those were looked for
-    deals: int = 0
-    anew: int = 0  # the deal at which all begin the step again, since some passes went wrong
-    deals_homes: bool = False  # some rank's passes change buffers, so homes are to be dealt whole
-    probes: bool = False  # some rank must run its batch once more, to learn how to put that back
 
     def merge(self, other: "Doubt") -> "Doubt":
         if other == NO_DOUBT:
@@ -56,13 +40,6 @@ class Doubt(Struct, frozen=True, array_like=True, omit_defaults=True):
             max(self.sums, other.sums),
             max(self.unverified, other.unverified),
             self.cannot_repeat or other.cannot_repeat,
-            self.waits or other.waits,
-            self.onsets | other.onsets,
-            max(self.traced, other.traced),
-            max(self.deals, other.deals),
-            max(self.anew, other.anew),
-            self.deals_homes or other.deals_homes,
-            self.probes or other.probes,
         )
 
 

@@ -40,10 +40,6 @@ class Learned(_Effect, frozen=True):
     view: View
 
 
-class Adopted(_Effect, frozen=True):
-    """A prepared process has taken the generation that its plan gave it. It needs no answer."""
-
-
 # For the group across replicas, off the training thread.
 
 
@@ -174,16 +170,6 @@ class Redo(_Effect, frozen=True):
 
     step: int
     repeats: tuple[Repeat, ...]  # this replica's
-    probes: bool = False  # before those, as in a `Doubt`
-
-
-class More(_Effect, frozen=True):
-    """Answers `offer`: the share that was just dealt holds. Compute what it adds, and offer anew.
-
-    All ranks of the replica are told so, or none is.
-    """
-
-    step: int
 
 
 class Left(_Effect, frozen=True):
@@ -215,5 +201,5 @@ class Fenced(_Effect, frozen=True):
 Effect = (
     Post | Refused | Learned | Form | FormAgain | Connect | Abort | Align | Reduce | Lend
     | Serve | Fetch | Begin | Decided | Overtaken | Again | Redo | Left | Alone | Differs
-    | More | Save | Fenced | Adopted
+    | Save | Fenced
 )  # fmt: skip

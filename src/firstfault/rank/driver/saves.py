@@ -9,15 +9,8 @@ from firstfault.rank.driver.vote import Ballot
 class Saves:
     def __init__(self) -> None:
         self.complete: Checkpoint | None = None
-        self.at_break: Checkpoint | None = None  # one that is saved at a `break`, or is about to be
         self.written = NOTHING  # the latest step of which this rank's shard is durable
         self._asked = self._answered = NOTHING
-
-    @property
-    def published(self) -> Checkpoint | None:
-        known = self.at_break
-        is_that = known and self.complete == Checkpoint(known.lineage, known.step)
-        return known if is_that else self.complete
 
     def ask(self, step: int) -> list[Effect]:
         """Once for each step."""

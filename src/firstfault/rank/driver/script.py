@@ -26,10 +26,9 @@ class Script:
         self.state, self.saves = State(), Saves()
         self.waits: Wait | None = None
         self._has_started = False
-        self.is_adopted = False  # it has warmed up as a prepared process, and seen no regroup yet
         self._attempts = 0  # that it has begun again, after a copy or for repeats
         self.copied_step = 0  # the step at which it last did so after a copy, or is about to
-        self.redo: effects.Redo | effects.More | None = None  # if it is about to, in a held step
+        self.redo: effects.Redo | None = None  # if it is about to do so for repeats
         self.is_joiner = False  # it has done so, and decided no step since
         self._laps = 0  # its own
         self.passed_laps = 0  # the job's, as far as this rank may follow it
@@ -43,11 +42,6 @@ class Script:
     def is_parked(self) -> bool:
         """Whether it is at a point where its state may be overwritten."""
         return self.waits == "offer" or self.waits == "leave"
-
-    @property
-    def is_new(self) -> bool:
-        """Whether it has yet to learn where the job is."""
-        return self.waits == "start" or self.is_adopted
 
     @property
     def is_overtaken(self) -> bool:
@@ -105,12 +99,11 @@ class Script:
         self.redo = None
         self.saves.learn(settlement.checkpoint)
         self.learn_trained_laps(settlement)
-        if self.is_new and replica in settlement.idle:
+        if self.waits == "start" and replica in settlement.idle:
             state.void()
-            self._laps, self.is_adopted = settlement.trained_laps, False
-            if self.waits == "start":
-                step = max(settlement.mark.step, settlement.heard_step)
-                self.answer(effects.Begin(step, warm_up=True))
+            self._laps = settlement.trained_laps
+            step = max(settlement.mark.step, settlement.heard_step)
+            self.answer(effects.Begin(step, warm_up=True))
 
     def learn_trained_laps(self, settlement: Settlement) -> None:
         self.trained_laps = max(self.trained_laps, settlement.trained_laps)

@@ -3,14 +3,11 @@
 A replica that lacks the state is *stale*. It copies the state, and then begins the step again. A
 regroup finds the others anywhere in their step, and they would wait for all of that. So a replica
 that is stale at a regroup *stands by*: it only votes, and copies once the next vote has passed.
-Only a successor does not, since the plan that switches to it is made just as a step begins.
 
 Each vote of a view decides a step, holds it, or lets all leave a loop. Whether to leave is for the
 *eldest* replicas to say, whose scripts have run the most steps: one that has rejoined may lack a
 count that its script does not track. So the others also vote to leave whenever they offer.
 """
-
-from msgspec.structs import replace
 
 from firstfault.evidence.positions import Op
 from firstfault.job.topology import Topology
@@ -55,7 +52,7 @@ class Stepping:
         self._leave_vote: Reduction | None = None
         self._holding: Reduction | None = None  # within a replica, once each rank holds the state
         self._joining: Reduction | None = None  # the same, once each has the weights
-        self._has_said_leaving = self.is_put_off = self._knows_of_a_stayer = False
+        self._has_said_leaving = self.leave_is_put_off = self._knows_of_a_stayer = False
 
     @property
     def writes_checkpoints(self) -> bool:
@@ -104,8 +101,7 @@ class Stepping:
         topology, stale = self._topology, settlement.stale
         is_enough = len(self.working) >= topology.job.min_replicas
         is_separable = topology.closure(stale) == set(stale)
-        is_late = set(stale).difference(self.routes.view.switched)
-        if not (is_late and settlement.is_in_a_loop and is_enough and is_separable):
+        if not (stale and settlement.is_in_a_loop and is_enough and is_separable):
             return
         self.routes = Routes(topology, self.routes.view, self._rank, standing_by=stale)
         self._stale, self._votes = (), self._votes + 1  # which gives the smaller group its number
@@ -131,8 +127,6 @@ class Stepping:
         if self._doubt.merge(doubt) == self._doubt:
             view, doubt = self.routes.view.number, NO_DOUBT
             self._state.held = Sum(view, self._tag, group.members, self._joiners(), flags)
-        elif doubt.deals > self._doubt.deals:
-            self._script.redo = effects.More(self._mark.step)
         ballot = Ballot(
             self._later(latest), latest.stopping, False, self._saved(),
             signed(self._replica, digest), recent=self._recent(digest), flags=flags, doubt=doubt,
@@ -179,7 +173,7 @@ class Stepping:
         if self._vote:
             if result := self._vote.advance(self._exchange, self._conclude):
                 return self._after_step(result)
-        elif group.is_free and not (group.reducing or self.is_put_off) and self._has_a_part:
+        elif group.is_free and not group.reducing and self._has_a_part:
             self._reduce(group)
         if script.leavers and ((has_a_say and script.waits == "offer") or self._knows_of_a_stayer):
             self._answer_leavers()
@@ -195,7 +189,7 @@ class Stepping:
         if reduction := self._awaited():
             return (reduction.op,)
         leaving = Op(self.routes.leave.channel, self._votes + 1, "all_reduce")
-        if self.is_put_off:
+        if self.leave_is_put_off:
             return (leaving,)
         if (group := self.group) is None:
             return ()
@@ -311,7 +305,7 @@ class Stepping:
 
     def _ask_to_leave(self, group: Group, is_idle: bool, latest: View) -> None:
         script, leaves = self._script, self._script.waits == "leave"
-        if not group.is_free or (leaves and (self.is_put_off or not self._has_saved())):
+        if not group.is_free or (leaves and (self.leave_is_put_off or not self._has_saved())):
             return
         if leaves and not self._has_said_leaving:
             self._has_said_leaving = True
@@ -353,9 +347,7 @@ class Stepping:
             self._state.held = None
             self._go_on(result, result.odd, trains_on=True)
         elif (self._to_lend or result.doubt != NO_DOUBT) and not result.split:
-            self._hold(replace(result.doubt, waits=False))
-            if result.doubt.waits and not self._to_lend:
-                self._await_a_twin(result)
+            self._hold(result.doubt)
         elif held and not result.split:
             self._mark = Mark(self._mark.step + 1, held.tag)
             self._script.decide(held, result.stop, result.flags)
@@ -369,26 +361,14 @@ class Stepping:
     def _hold(self, doubt: Doubt) -> None:
         """Nobody is let in, and the group stays as it is."""
         known, self._doubt = self._doubt, self._doubt.merge(doubt)
-        if doubt.anew > known.anew:
-            self._doubt = Doubt(deals=self._doubt.deals, anew=doubt.anew)
         new = () if self._doubt.cannot_repeat else self._doubt.repeats - known.repeats
         self._state.held, self._to_lend = None, tuple(sorted(new))
         if not self.stands_by:
             self._exchange.complete(self.routes.data.channel, self._sum_seq - 1)
-        if self._doubt.cannot_repeat and isinstance(self._script.redo, effects.Redo):
+        if self._doubt.cannot_repeat:
             self._script.redo = None
-        if doubt.probes and isinstance(self._script.redo, effects.Redo):
-            self._script.redo = replace(self._script.redo, probes=True)
         if self._script.redo:
             self._script.begin_again()
-
-    def _await_a_twin(self, result: Ballot) -> None:
-        if result.view or self.routes.standing_by:
-            self._go_on(result, (), trains_on=True)
-        elif result.stop:  # the loop ends without this step
-            self._laps += 1
-        else:
-            self.is_put_off = True
 
     def _after_leaving(self, result: Ballot) -> Ballot:
         """It takes another vote if anyone must be let in, or must copy the state, first."""
@@ -397,8 +377,8 @@ class Stepping:
             # The passes of those that offer may have changed their state, and not the others'.
             stale = tuple(sorted({*result.odd, *result.offering}))
             self._laps += not (result.view or stale or result.waits)
-            self.is_put_off = result.waits and not result.view
-            if self.is_put_off and not stale and self.writes_checkpoints:
+            self.leave_is_put_off = result.waits and not result.view
+            if self.leave_is_put_off and not stale and self.writes_checkpoints:
                 # The job may be ended before the replica that it waits for has come.
                 self._exchange.effects += self._script.saves.ask(self._state.applied)
             self._go_on(result, stale, trains_on=False)
@@ -406,7 +386,7 @@ class Stepping:
 
     def _count(self, result: Ballot) -> None:
         self._vote = self._leave_vote = None
-        self._has_said_leaving = self.is_put_off = self._knows_of_a_stayer = False
+        self._has_said_leaving = self.leave_is_put_off = self._knows_of_a_stayer = False
         view, self._votes = self._next_vote
         if self._exchange.inbox:
             channels = self.routes.vote.channel, self.routes.leave.channel

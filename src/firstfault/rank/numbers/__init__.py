@@ -4,7 +4,5 @@ measures     a gradient's norms, peaks and sketch, and how far apart two gradien
 screen       which gradients stand out
 comparing    which of several results for one batch are wrong
 review       which repeats to ask for, and what follows from them
-alone        what a replica with no twin makes of a gradient that stands out
-onsets       at which rank of a replica an error began
 losses       what a rank tells its agent of the comparisons that it has lost
 """

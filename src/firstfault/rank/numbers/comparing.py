@@ -56,8 +56,6 @@ def judge(results: Sequence[Result], noise: Array) -> Judgement:
         (a, b): distances(results[a].measure, results[b].measure)
         for a, b in combinations(range(len(results)), 2)
     }
-    if any(each.measure.is_finite for each in results):  # two broken hosts would agree on a NaN
-        apart |= {(a, b): noise + np.inf for a, b in apart if not results[a].measure.is_finite}
     pairs = sorted(apart, key=lambda pair: (apart[pair] / noise).max(initial=0.0))
     across = [(a, b) for a, b in pairs if results[a].by != results[b].by]
     agreeing = [pair for pair in pairs if (apart[pair] <= APART_TIMES * noise).all()]

@@ -11,7 +11,6 @@ that ignores that variable gets there by way of `isolated`.
     cpu, cuda   see it start and end, for a backend whose `wait` blocks and for NCCL
     batch       operations that end together: a coalesced call, or a replayed CUDA graph
     threads     tells the script's own operations from those of `async_save`'s thread
-    tap         shows their tensors to a check on wrong numbers
     tracker     turns all that, and the hints of `firstfault.watch`, into a position
     publisher   decides which of a rank's processes writes that position
 """

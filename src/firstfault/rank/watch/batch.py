@@ -9,7 +9,7 @@ followed on from there.
 
 from functools import lru_cache
 
-from firstfault.job.channels import PEERS_OF, group_channel, members
+from firstfault.job.channels import group_channel, members
 from firstfault.rank.watch.tracker import Part, Parts
 
 MAX_LISTED_PEERS = 256  # about 1.5 kB of channel name; a batch with more waits on the whole job
@@ -42,4 +42,4 @@ class Batch:
 def _peers_channel(channels: tuple[str, ...], rank: int, ranks: int) -> str:
     peers = sorted({member for channel in channels for member in members(channel)})
     listed = peers if len(peers) <= MAX_LISTED_PEERS else range(ranks)
-    return group_channel(f"{PEERS_OF}{rank}", listed)
+    return group_channel(f"peers-of-{rank}", listed)

@@ -21,7 +21,7 @@ import torch.distributed as dist
 from firstfault.evidence.positions import RankState
 from firstfault.job.channels import group_channel
 from firstfault.rank.run_folder import STORE_VARIABLE, VARIABLE
-from firstfault.rank.watch import groups, shortcut, tap
+from firstfault.rank.watch import groups, shortcut
 from firstfault.rank.watch.observer import has_communicated, hide_from_compiler, observer
 from firstfault.rank.watch.publisher import publisher
 from firstfault.rank.watch.tracker import Call, Part
@@ -104,10 +104,8 @@ def _kernel(operator: Any, name: str, names: list[str]) -> Callable[..., Any]:
         run = partial(operator.redispatch, keys.remove(_BACKEND_SELECT), *arguments, **options)
         if keys.has(_META):  # tracing calls the operator without communicating
             return run()
-        group = _unbox_group(arguments[group_at])
-        operate = partial(
-            observer().operate,
-            group,
+        return observer().operate(
+            _unbox_group(arguments[group_at]),
             name,
             arguments[group_at + 1] if has_peer else -1,
             arguments[timeout_at] if timeout_at < len(arguments) else -1,
@@ -115,9 +113,6 @@ def _kernel(operator: Any, name: str, names: list[str]) -> Callable[..., Any]:
             run,
             arguments[0],
         )
-        if listener := tap.current:
-            return listener.operate(name, group, dict(zip(names, arguments, strict=False)), operate)
-        return operate()
 
     return kernel
 
@@ -153,10 +148,7 @@ def _await_key(plain: Any, store: Any, *arguments: Any, **options: Any) -> Any:
 
 def _wait(plain: Any, work: Any, *arguments: Any, **options: Any) -> Any:
     wait = observer().works.wait if has_communicated() else plain
-    result = wait(work, *arguments, **options)
-    if listener := tap.current:
-        listener.waited(work)
-    return result
+    return wait(work, *arguments, **options)
 
 
 def _get_future(plain: Any, work: Any) -> Any:

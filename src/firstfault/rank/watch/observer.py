@@ -16,7 +16,7 @@ import torch
 import torch.distributed as dist
 
 from firstfault.rank.run_folder import STORE_VARIABLE
-from firstfault.rank.watch import cuda, tap
+from firstfault.rank.watch import cuda
 from firstfault.rank.watch.batch import Batch
 from firstfault.rank.watch.cpu import Works, has_future, work_in
 from firstfault.rank.watch.groups import PAIRED, Group, known
@@ -133,15 +133,10 @@ class Observer:
 
     def start_coalescing(self, group: Any) -> None:
         self._coalescing[known(group)] = Gathered(Batch("batch"))
-        if tap.current:
-            tap.current.start_coalescing()
 
     def end_coalescing(self, group: Any, run: Callable[[], Any]) -> Any:
         gathered = self._coalescing.pop(known(group), None)
-        work = self._launch_all(gathered, run) if gathered and gathered.batch else run()
-        if tap.current:
-            tap.current.end_coalescing(work)
-        return work
+        return self._launch_all(gathered, run) if gathered and gathered.batch else run()
 
     def start_capture(self) -> None:
         self._captured = None
@@ -157,8 +152,6 @@ class Observer:
             run()
         else:
             self._launch_all(gathered, run)
-            if tap.current:
-                tap.current.replayed()
 
     def _launch_all(self, gathered: Gathered, run: Callable[[], Any]) -> Any:
         parts = gathered.batch.parts(self._rank, publisher().ranks)
@@ -219,20 +212,11 @@ def _watch_functional_waits() -> Any:
 
     def kernel(keys: Any, tensor: Any) -> Any:
         wait = partial(operator.default.redispatch, keys.remove(key), tensor)
-        result = observer().works.wait_for_output(tensor, wait) if has_communicated() else wait()
-        if listener := tap.current:
-            listener.waited(tensor)
-        return result
+        return observer().works.wait_for_output(tensor, wait) if has_communicated() else wait()
 
     library = torch.library.Library("_c10d_functional", "IMPL")
     library.impl("wait_tensor", hide_from_compiler(kernel), "BackendSelect", with_keyset=True)
     return library
-
-
-def set_tap(listener: tap.Tap | None) -> None:
-    if listener:
-        _watch_functional_waits()
-    tap.current = listener
 
 
 def has_communicated() -> bool:

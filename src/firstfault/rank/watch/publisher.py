@@ -36,7 +36,7 @@ class Publisher:
             start = Progress(
                 view.number, 0, 0, "loading", (), {}, time.monotonic(),
                 allowed_s=2 * job.timing.resync_s + START_ALLOWANCE_S,
-                epoch=min(assignment.likely_generation(view), view.epoch), regroup=view.regroup,
+                epoch=assignment.generation, regroup=view.regroup,
             )  # fmt: skip
             self._board = os.open(assignment.path("board"), os.O_RDWR)  # closing it would unlock
             self._writes = _is_the_rank(assignment)

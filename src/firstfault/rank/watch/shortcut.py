@@ -12,7 +12,6 @@ from typing import Any, NamedTuple
 
 import torch
 
-from firstfault.rank.watch import tap
 from firstfault.rank.watch.groups import PAIRED, known
 from firstfault.rank.watch.observer import observer
 
@@ -55,7 +54,7 @@ def around(name: str, plain: Callable[..., Any]) -> Callable[..., Any]:
 
     def method(group: Any, *given: Any, **options: Any) -> Any:
         facts = known(group)
-        if facts.is_plain_nccl and len(given) == count and not (options or tap.current):
+        if facts.is_plain_nccl and len(given) == count and not options:
             tensors = given[0] if takes_a_list else given[:2]
             if _are_ordinary(tensors) and not (_has_modes() or _is_profiling() or _notes_works()):
                 peer, device = given[1] if has_peer else -1, tensors[0].get_device()

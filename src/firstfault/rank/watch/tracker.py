@@ -126,9 +126,6 @@ class Tracker:
         """What `enqueued` will be once the device has caught up. It takes no lock."""
         return sum(self._counts.values())
 
-    def issued_by_channel(self) -> dict[str, int]:
-        return dict(self._counts)
-
     def reach(self, call: Call, lazy: bool = False, state: RankState = "running") -> None:
         with self._lock:
             self._count_reached([call], state)

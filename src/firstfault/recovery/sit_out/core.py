@@ -8,7 +8,6 @@ A replica *sits out* as soon as one of these holds, whether or not anyone waits 
 | Suspended | The kernel has stopped running a process of its, and most replicas have none such |
 | Gone | The kernel of one of its hosts does not answer (`reach`) |
 | Cut off | A host of its seems to be out of reach, and ranks are late for want of it |
-| Mute | Only its kernel answers, and all the others have long waited with no other cause |
 | Unformed | It has just been admitted, and its twins have long waited to form a group with it |
 | Unstarted | A host of its has no agent to start its ranks, and all the others have long waited |
 | Stopped | A rank has been still for well over what it needed, and most twins got past that point |
@@ -23,8 +22,6 @@ Replicas sit out all together or not at all, and only if `min_replicas` others h
 Hearing a heartbeat takes constant time. Only the replicas that have a late rank are looked at.
 """
 
-from collections import defaultdict
-from collections.abc import Callable
 from math import inf
 from typing import NamedTuple
 
@@ -47,14 +44,6 @@ MAX_DOUBLINGS = 6  # past the stall limit, where a verdict takes over
 ENDED = "a process has ended"
 UNFORMED = "the group across replicas does not form with it"
 UNSTARTED = "its agent is not heard, and its ranks have not started"
-MISSED = "its kernel answers, and its agent and ranks are silent"
-UNWITNESSED = "its kernel answers, and the only other replica waits in an operation that is new"
-
-
-def held_the_job_up(host: str, sat_out: records.SitOut) -> bool:
-    """Whether that host's ranks had really stopped. A sleeping agent alone can cause the rest."""
-    is_in_doubt = any(why in sat_out.reason for why in (UNFORMED, UNSTARTED, UNWITNESSED))
-    return sat_out.hosts == (host,) and not is_in_doubt
 
 
 class Cause(NamedTuple):
@@ -67,7 +56,6 @@ class SitOuts:
         self._state, self._roster = state, roster
         self._reach = Reach(state, roster)
         self.hear_again, self.apart = self._reach.hear_again, self._reach.apart
-        self.may_be_late = self._reach.may_be_late
         self._heard = Heard(state, roster, self._reach)
         self._limits, self._twins = Limits(roster.timing), Twins(state, self._heard)  # of a look
         self._has_news = False
@@ -122,8 +110,7 @@ class SitOuts:
         named = list(dict.fromkeys(causes[replica] for replica in sorted(causes)))
         reason = "; ".join(f"{host}: {why}" for host, why in named[:REASONS_GIVEN])
         hosts = tuple(dict.fromkeys(cause.host for cause in named))
-        away = [host for host in self._reach.away if host not in self._reach.mute]
-        is_lone_outage = len(hosts) == 1 and hosts == tuple(away)
+        is_lone_outage = len(hosts) == 1 and hosts == tuple(self._reach.away)
         is_lone_outage = is_lone_outage and not self._reach.has_been_out_for_its_port(hosts[0])
         upset = hosts[0] if is_lone_outage or [cause.why for cause in named] == [UNFORMED] else ""
         weak = [
@@ -151,32 +138,23 @@ class SitOuts:
         state, reach = self._state, self._reach
         cut_off = {
             replica: Cause(host, why)
-            for host, why in sorted(
-                reach.cut_off.items(), key=lambda x: (x[0] not in reach.mute, x[0] in reach.gone)
-            )
+            for host, why in sorted(reach.cut_off.items(), key=lambda each: each[0] in reach.gone)
             for replica in state.replicas_on([host])
             if state.view.trains(replica)
         }
-        absent = state.topology.closure(cut_off)
-        mute = {r: cut_off.pop(r) for r, cause in list(cut_off.items()) if cause.host in reach.mute}
         causes = self._suspended(troubles)
-        for world, trouble in self._by_world(troubles).items():
-            away = next(filter(None, map(cut_off.get, world)), None)
-            if cause := self._own_trouble(world, trouble, away):
-                causes[min(state.replicas_on([cause.host]) & {*world}, default=world[0])] = cause
+        for replica, trouble in troubles.items():
+            if cause := self._own_trouble(replica, trouble, cut_off.get(replica)):
+                causes[replica] = cause
         causes = {r: cause for r, cause in cut_off.items() if cause.host in reach.gone} | causes
-        if cut_off and self._all_wait_for(absent, troubles, self._limits.late_s):
+        if cut_off and self._all_wait_for(cut_off, troubles):
             # If another cause explains the wait, nothing shows that a silent agent's ranks stopped.
             shown = {r: each for r, each in cut_off.items() if reach.is_heard(each.host)}
             causes = (shown | causes) if causes else cut_off
-        elif mute and not (causes or cut_off) and self._all_miss(mute, troubles):
-            why = MISSED if self._is_borne_out(troubles) else UNWITNESSED
-            why = why if state.has_trained else UNSTARTED
-            causes = {replica: Cause(cause.host, why) for replica, cause in mute.items()}
         found = set(causes.values())  # a host that is cut off takes all of its replicas with it
         causes = {replica: cause for replica, cause in cut_off.items() if cause in found} | causes
         causes = self._unstarted(troubles) | causes
-        is_explained = bool(causes or absent or reach.in_doubt)
+        is_explained = bool(causes or cut_off or reach.in_doubt)
         unexplained = {} if is_explained else troubles
         return causes | self._left_behind(unexplained) | self._unformed(unexplained)
 
@@ -195,14 +173,8 @@ class SitOuts:
             >= self._limits.suspended_s
         }
 
-    def _by_world(self, troubles: dict[int, Trouble]) -> dict[range, Trouble]:
-        worlds = defaultdict[range, Trouble](Trouble)
-        for replica, trouble in troubles.items():
-            worlds[self._state.topology.world(replica)].include(trouble)
-        return worlds
-
-    def _own_trouble(self, world: range, trouble: Trouble, cut_off: Cause | None) -> Cause | None:
-        """Why these replicas have stopped, if they wait on no other."""
+    def _own_trouble(self, replica: int, trouble: Trouble, cut_off: Cause | None) -> Cause | None:
+        """Why this replica has stopped, if it waits on no other."""
         if trouble.down:
             return Cause(trouble.down[0].host, ENDED)
         for part, late in trouble.late("idle", self._twins.may_be_behind):
@@ -211,10 +183,10 @@ class SitOuts:
         if cut_off and any(self._is_held_up(*each) for each in trouble.late("inside")):
             return cut_off
         if any(self._twins.is_behind(*each) for each in trouble.first_late("inside")):
-            return self._deadlock(world, trouble)
+            return self._deadlock(replica, trouble)
         return None
 
-    def _deadlock(self, world: range, trouble: Trouble) -> Cause | None:
+    def _deadlock(self, replica: int, trouble: Trouble) -> Cause | None:
         """Ranks that have stopped in operations whose other members will not come to their help.
 
         A GPU rank shows an operation as pending while it still computes, so each gets its own time.
@@ -227,10 +199,9 @@ class SitOuts:
         }
         active: set[int] = set()  # ranks that may yet move
         waited_s = max((late.for_s for _, late in stopped.values()), default=0.0)
-        for replica in world if stopped else ():
-            for place in state.topology.places_of(replica):
-                if self._may_move(replica, place, waited_s):
-                    active.update(state.topology.ranks_at(place))
+        for place in state.topology.places_of(replica) if stopped else ():
+            if self._may_move(replica, place, waited_s):
+                active.update(state.topology.ranks_at(place))
         # A rank that has long waited across replicas has done its share.
         active -= stopped.keys() | {late.rank for _, late in trouble.late("across")}
         while freed := [
@@ -254,53 +225,10 @@ class SitOuts:
         rank = next(each for each in topology.ranks_at(place) if topology.replica(each) == replica)
         return waited_s < limits.stopped_s(self._twins.usual_s(rank))
 
-    def _all_miss(self, mute: dict[int, Cause], troubles: dict[int, Trouble]) -> bool:
-        """Whether these must have stopped, since every other rank is seen to have long waited.
-
-        Of several, only one need have. So the others' agents first get time to tell. Ranks that
-        have yet to train get as long, since nothing shows what their start needs.
-        """
-        state, topology, limits = self._state, self._state.topology, self._limits
-        absent = topology.closure(mute)
-        is_alone = state.has_trained and absent == topology.closure([min(mute)])
-        least_s = 0.0 if is_alone else limits.forming_s
-        waiting = (part.duty for each in troubles.values() for part, _ in each.first_late("across"))
-        if (member := max(waiting, key=lambda duty: (duty.view, duty.step), default=None)) is None:
-            return False
-        present = (replica for replica in state.view.members(state.job) if replica not in absent)
-        others = (replica for replica in present if not self._stands_by(replica, member))
-
-        def has_waited(replica: int) -> bool:
-            """Or it has only just got there, and its twin may need as long."""
-            waits = troubles[replica].first_late("across") if replica in troubles else ()
-            is_seen = all(self._heard.part_at(replica, at) for at in topology.places_of(replica))
-            return is_seen and any(self._heard.still_s(*x) >= limits.stopped_s(0.0) for x in waits)
-
-        return (
-            not self._reach.in_doubt
-            and self._all_wait_for(absent, troubles, lambda s: max(least_s, limits.stopped_s(s)))
-            and all(map(has_waited, others))
-            and not self._twins_disagree(troubles)
-        )
-
-    def _is_borne_out(self, troubles: dict[int, Trouble]) -> bool:
-        """A lone replica that waits in an operation that is new to it may be the one astray."""
-        waits = (late for trouble in troubles.values() for _, late in trouble.late("across"))
-        return len(troubles) > 1 or all(late.familiar for late in waits)
-
-    def _twins_disagree(self, troubles: dict[int, Trouble]) -> bool:
-        """Whether some are in different operations at one point, which no replica could end."""
-        names = defaultdict[object, set[str]](set)
-        for (_, duty, _), late in (x for each in troubles.values() for x in each.late("across")):
-            shard, index = self._state.topology.shard(late.rank), late.rank - duty.first_rank
-            names[shard, duty.view, duty.step, duty.points[index : index + 1]].add(late.name)
-        return any(len(each) > 1 for each in names.values())
-
-    def _all_wait_for(
-        self, absent: set[int], troubles: dict[int, Trouble], limit_s: Callable[[float], float]
-    ) -> bool:
+    def _all_wait_for(self, cut_off: dict[int, Cause], troubles: dict[int, Trouble]) -> bool:
         """Whether every other replica has come to an operation across replicas, and one is late."""
         state, limits, heard = self._state, self._limits, self._heard
+        absent = state.topology.closure(cut_off)
         others = [replica for replica in state.view.members(state.job) if replica not in absent]
         waiting = (each for r in others if r in troubles for each in troubles[r].late("across"))
         late_ones = (
@@ -308,7 +236,7 @@ class SitOuts:
             for part, late in waiting
             if part.duty.view >= state.view.regroup  # or it waits for those that have left since
             if heard.still_s(part, late)
-            >= limit_s(limits.warm_up_s if late.needed_s is None else late.needed_s)
+            >= limits.late_s(limits.warm_up_s if late.needed_s is None else late.needed_s)
         )
         if (member := next(late_ones, None)) is None:
             return False

@@ -33,11 +33,6 @@ class Trouble:
         for doing in doings:
             self._parts.setdefault(doing, []).append(part)
 
-    def include(self, other: "Trouble") -> None:
-        self.down += other.down
-        for doing, parts in other._parts.items():
-            self._parts.setdefault(doing, []).extend(parts)
-
     def late(
         self, doing: Doing, only: Callable[[Part], bool] | None = None
     ) -> Iterator[tuple[Part, Late]]:

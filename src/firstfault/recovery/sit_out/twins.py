@@ -5,7 +5,7 @@ pauses. Each shard's twins are gathered once for a look, however many of them ar
 """
 
 from bisect import bisect_left, bisect_right
-from functools import cache, cached_property
+from functools import cached_property
 from typing import NamedTuple
 
 from firstfault.recovery.sit_out.heard import Heard, Part
@@ -27,8 +27,6 @@ class Twins:
     def __init__(self, state: JobState, heard: Heard) -> None:
         self._state, self._heard = state, heard
         self._shards: dict[int, _Shard] = {}
-        self._part_at = cache(heard.part_at)
-        self._needs: dict[tuple[int, ...], tuple[dict[Spot, float], float]] = {}  # by duties' ids
         self._trails: dict[tuple[int, int, tuple[int, ...]], bool] = {}  # by shard, step and points
 
     @cached_property
@@ -79,10 +77,14 @@ class Twins:
         """
         step, point = _spot(part.duty, late.rank)
         had = {lull.point for lull in part.duty.lulls if lull.step == step}
-        for (at_step, at_point), lasted_s in self._shard(late.rank).lulls_s.items():
-            if at_step == step and at_point % 2 == point % 2 and at_point not in had:
-                return lasted_s
-        return 0.0
+        return max(
+            (
+                lasted_s
+                for (at_step, at_point), lasted_s in self._shard(late.rank).lulls_s.items()
+                if at_step == step and at_point % 2 == point % 2 and at_point not in had
+            ),
+            default=0.0,
+        )
 
     def _shard(self, rank: int) -> _Shard:
         if (number := self._state.topology.shard(rank)) not in self._shards:
@@ -91,25 +93,20 @@ class Twins:
 
     def _gather(self, number: int) -> _Shard:
         state, topology = self._state, self._state.topology
-        spots, duties = [], []
+        spots, replicas, usual_s = [], set(), 0.0
+        lulls_s: dict[Spot, float] = {}
         for replica in self._sample:
             rank = topology.rank(replica, number)
-            part = self._part_at(replica, topology.place(rank))
-            if part and _has_a_say(state, part.duty, rank):
-                spots.append(_spot(part.duty, rank))
-                duties.append(part.duty)
-        if (key := tuple(map(id, duties))) not in self._needs:  # a host's shards share them
-            self._needs[key] = _lulls_s(duties), max([each.usual_s for each in duties], default=0.0)
-        return _Shard(sorted(spots), {duty.replica for duty in duties}, *self._needs[key])
-
-
-def _lulls_s(duties: list[Duty]) -> dict[Spot, float]:
-    """The longest at each spot, longest first."""
-    lulls_s: dict[Spot, float] = {}
-    for lull in (lull for duty in duties for lull in duty.lulls):
-        key = lull.step, lull.point
-        lulls_s[key] = max(lull.lasted_s, lulls_s.get(key, 0.0))
-    return dict(sorted(lulls_s.items(), key=lambda each: -each[1]))
+            part = self._heard.part_at(replica, topology.place(rank))
+            if part is None or not _has_a_say(state, part.duty, rank):
+                continue
+            spots.append(_spot(part.duty, rank))
+            replicas.add(replica)
+            usual_s = max(usual_s, part.duty.usual_s)
+            for lull in part.duty.lulls:
+                key = lull.step, lull.point
+                lulls_s[key] = max(lull.lasted_s, lulls_s.get(key, 0.0))
+        return _Shard(sorted(spots), replicas, lulls_s, usual_s)
 
 
 def _has_a_say(state: JobState, duty: Duty, rank: int) -> bool:

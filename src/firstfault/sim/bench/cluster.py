@@ -81,8 +81,7 @@ class LocalCluster:
     def processes(self, name: str) -> list[psutil.Process]:
         """The deciding process, then its fronts, its gateways and its API."""
         parent = psutil.Process(self._processes[name].pid)
-        # Process ids rise until they wrap around.
-        return [parent, *sorted(parent.children(), key=lambda p: (p.pid < parent.pid, p.pid))]
+        return [parent, *parent.children()]
 
     def complaints(self) -> list[str]:
         """The last of what each coordinator logged that was not routine."""

@@ -56,8 +56,6 @@ METRIC: Line = "metric", "step", f"{METRIC_PREFIX}step=1024 loss=2.3125 step_s=1
 FATAL_RECORD = "hardware", "xid", "NVRM: Xid (PCI:0000:3b:00): 79, GPU has fallen off the bus."
 FIRST_SYMPTOM = "symptom", "abort", "NCCL INFO comm 0x55d1c0a8 rank 0 nranks 8 - Abort COMPLETE"
 
-_LOADED_S = time.monotonic()  # before drivers are forked, so that they agree on the step
-
 
 @dataclass
 class Tally:
@@ -86,7 +84,7 @@ class _Lane:
         self.due: dict[int, tuple[str, float]] = {}  # first seq -> its class, and when it was due
 
 
-class LightHost:
+class _Host:
     def __init__(self, driver: "_Driver", name: str, config: Config) -> None:
         self.name, self.share = name, driver.traffic.shares.get(name, 0.0)
         self._driver, self._incarnation = driver, driver.draw.getrandbits(62)
@@ -114,21 +112,14 @@ class LightHost:
                     partial(self._on_open, table.name, lane),
                 )
 
-    def age_s(self) -> float:
-        """For how long its job has trained."""
-        return time.monotonic() - _LOADED_S
-
-    def heartbeat(self) -> Heartbeat:
+    def beat(self) -> None:
         orders = self.orders
         duties = [self._describe(orders.view, *self._duty)] if orders and self._duty else []
         slot, begun = (orders.slot, orders.begun) if orders else (0, 0)
         beat = Heartbeat(self._incarnation, slot, begun, self._reported, (*duties,), self._healthy)
         self._calm += (standing := (slot, self._reported, self._healthy)) != self._standing
         self._standing = standing
-        return replace(beat, ledger=orders.ledger if orders else 0, calm=self._calm)
-
-    def beat(self) -> None:
-        data = frame(self.heartbeat())
+        data = frame(replace(beat, ledger=orders.ledger if orders else 0, calm=self._calm))
         for link in self.lanes["urgent"].links.values():
             link.send(data)
         for lane in self.lanes.values():
@@ -138,7 +129,7 @@ class LightHost:
 
     def _describe(self, view: View, place: int, replica: int) -> Duty:
         """Its ranks move all the time, so no two heartbeats are alike."""
-        step, into_s = divmod(self.age_s(), STEP_S)
+        step, into_s = divmod(time.monotonic() - self._driver.born_s, STEP_S)
         ranks, still_s = self._driver.topology.ranks_at(place), self._driver.draw.random() / 2
         return Duty(
             replica,
@@ -196,7 +187,7 @@ class LightHost:
 
     @property
     def _step(self) -> int:
-        return 1 + int(self.age_s() / self._driver.timing.step_s)
+        return 1 + int((time.monotonic() - self._driver.born_s) / self._driver.timing.step_s)
 
     def _snapshot(self) -> Snapshot:
         view, topology = self.orders.view.number if self.orders else 0, self._driver.topology
@@ -268,7 +259,7 @@ class _Driver:
         self.topology, self.timing = Topology(traffic.job), traffic.job.timing
         self.draw = random.Random(f"{traffic.seed}/{index}")
         self.born_s = self._start_s = time.monotonic()
-        self._hosts: dict[str, LightHost] = {}
+        self._hosts: dict[str, _Host] = {}
         self._places: dict[int, dict[str, int]] = {}  # by epoch
 
     def clock_s(self) -> float:
@@ -289,9 +280,7 @@ class _Driver:
     async def run(self, config: Config, names: tuple[str, ...], control: Connection) -> None:
         beating = asyncio.create_task(self._beat(names))
         for start in range(0, len(names), CONNECTING_HOSTS):
-            hosts = [
-                LightHost(self, name, config) for name in names[start : start + CONNECTING_HOSTS]
-            ]
+            hosts = [_Host(self, name, config) for name in names[start : start + CONNECTING_HOSTS]]
             self._hosts.update((host.name, host) for host in hosts)
             lanes = [lane for host in hosts for lane in host.lanes.values()]
             links = [link for lane in lanes for link in lane.links.values()]

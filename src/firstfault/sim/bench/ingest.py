@@ -69,10 +69,20 @@ def run(
     traffic: Traffic, folder: Path, coordinators: int, gateways: int, drivers: int, loss: Loss
 ) -> Result:
     """With a `loss`, the largest minority, from the first proposer on, is lost in each round."""
-    result = Result()
+    allow_many_files()
+    job, result = traffic.job, Result()
+    shape = {"tp": job.tp, "pp": job.pp, "dp": job.dp, "elastic": job.elastic}
+    members = {"hosts": hostlist.compress(job.hosts), "spares": hostlist.compress(job.spares)}
+    timing = {key: getattr(job.timing, key) for key in TimingTable.model_fields}
+    tables = {"job": shape | members, "timing": timing}
     with ExitStack() as stack:
-        cluster, controls = connect(stack, traffic, folder, coordinators, gateways, drivers)
-        client = client_of(cluster)
+        cluster = stack.enter_context(
+            LocalCluster(folder, coordinators, gateways, job.hosts + job.spares, tables)
+        )
+        cluster.start()
+        controls = [_start(stack, traffic, cluster, index, drivers) for index in range(drivers)]
+        _collect(controls, CONNECT_S)
+        client = _client(cluster)
         tallies = _load(traffic, cluster, controls, client, loss, result)
         _sum_up(traffic, tallies, result)
         try:
@@ -87,25 +97,6 @@ def run(
         result.problems += cluster.complaints()
     _read_back(cluster, sum(tally.checksum for tally in tallies), drivers, result)
     return result
-
-
-def connect(
-    stack: ExitStack, traffic: Traffic, folder: Path, coordinators: int, gateways: int, drivers: int
-) -> tuple[LocalCluster, list[Connection]]:
-    """Returns once every host has its orders."""
-    allow_many_files()
-    job = traffic.job
-    shape = {"tp": job.tp, "pp": job.pp, "dp": job.dp, "elastic": job.elastic}
-    members = {"hosts": hostlist.compress(job.hosts), "spares": hostlist.compress(job.spares)}
-    timing = {key: getattr(job.timing, key) for key in TimingTable.model_fields}
-    tables = {"job": shape | members, "timing": timing}
-    cluster = stack.enter_context(
-        LocalCluster(folder, coordinators, gateways, job.hosts + job.spares, tables)
-    )
-    cluster.start()
-    controls = [_start(stack, traffic, cluster, index, drivers) for index in range(drivers)]
-    _collect(controls, CONNECT_S)
-    return cluster, controls
 
 
 def _start(
@@ -130,7 +121,7 @@ def _collect(controls: Sequence[Connection], timeout_s: float) -> list[Any]:
     raise BenchError(f"the drivers did not report within {timeout_s:.0f} s")
 
 
-def client_of(cluster: LocalCluster) -> Client:
+def _client(cluster: LocalCluster) -> Client:
     credentials = cluster.folder / "credentials"
     token = read_tokens(credentials)["reader"]
     return Client([str(cluster.config.coordinators[-1].api_address)], credentials, token)
@@ -150,10 +141,10 @@ def _load(
     for control in controls:
         control.send(start_s)
     if calm_s:
-        cpu_before_s = cpu_s(cluster)
+        cpu_before_s = _cpu_s(cluster)
         time.sleep(calm_s)
         result.calm_cores = _cores_since(cluster, cpu_before_s, calm_s)
-    cpu_before_s = cpu_s(cluster)
+    cpu_before_s = _cpu_s(cluster)
     asker = threading.Thread(
         target=_ask, args=(client, traffic, start_s + total_s, result), daemon=True
     )
@@ -180,12 +171,12 @@ def _usage(
     return {"decider": decider, **parts, "api": api}
 
 
-def cpu_s(cluster: LocalCluster) -> dict[str, float]:
+def _cpu_s(cluster: LocalCluster) -> dict[str, float]:
     return _usage(cluster, cluster.config.names[-1], lambda each: sum(each.cpu_times()[:2]))
 
 
 def _cores_since(cluster: LocalCluster, before: dict[str, float], for_s: float) -> dict[str, float]:
-    return {part: (used_s - before[part]) / for_s for part, used_s in cpu_s(cluster).items()}
+    return {part: (used_s - before[part]) / for_s for part, used_s in _cpu_s(cluster).items()}
 
 
 def _memory_mib(process: psutil.Process) -> float:

@@ -1,62 +1,47 @@
-"""The main job, to be measured: a long run of faults that are drawn by seed, one after another."""
+"""The main job, measured: a long run of faults, one after another, each checked and timed.
+
+Times are the harness's own, from outside. Only the split of a recovery into stages is what the
+coordinators say of themselves.
+
+A fault is charged all the time that is lost from its step until the next fault's. So if faults come
+before the last has been recovered from, each still pays for one storm and one rejoin on average.
+"""
 
 import math
 import random
-from collections import Counter
-from collections.abc import Mapping
+from collections import defaultdict
+from collections.abc import Sequence
+from itertools import pairwise
 from typing import Any, Literal, NamedTuple
 
 from firstfault.config.loading import validate
 from firstfault.job.topology import Topology
+from firstfault.sim.checker.run import Run
+from firstfault.sim.history import History, Stages
+from firstfault.sim.lost_time import Lag
+from firstfault.sim.outcome import Outcome, VerdictSeen
 from firstfault.sim.physical.injector import CALM_STEPS
 from firstfault.sim.scenario import Scenario
 
-
-class Kind(NamedTuple):
-    share: int  # of every 20 faults in the mix
-    waits: float = 0.0  # stall limits, before its replica is on its way back
-    drags: bool = False  # it slows all until then, so the next fault does not overlap that
-
-
-# Fleets report about 55% dead GPUs, processes and hosts, 10% each hangs, slow links and planned
-# moves, and 5% each of the rest. A host whose port is dead counts among the first.
-KINDS = {
-    "gpu_fatal": Kind(4),
-    "rank_crash": Kind(2),
-    "gpu_hang": Kind(2, waits=1),
-    "host_crash": Kind(3, waits=1),
-    "host_freeze": Kind(0, waits=1),
-    "nic_down": Kind(2, waits=1),
-    "slow_link": Kind(2, waits=1, drags=True),
-    "maintenance": Kind(2),
-    "wrong_numbers": Kind(1, waits=0.2, drags=True),
-    "switch_down": Kind(1, waits=1),
-    "storage_wait": Kind(1, waits=2),  # it then ends, and its replica returns
-}
-DEAD = ("gpu_fatal", "rank_crash", "host_crash", "nic_down")  # which the targets are about
-
-Loss = Literal["none", "kill", "freeze", "some", "peak"]
+Loss = Literal["none", "kill", "freeze", "some"]
 SOME_LOSSES: tuple[Loss, ...] = ("none", "kill", "none", "none", "freeze")  # for each kind, in turn
+KINDS = ("gpu_fatal", "rank_crash", "gpu_hang", "host_crash", "host_freeze", "nic_down")
+AT_ONCE = ("gpu_fatal", "rank_crash")  # the rest get their verdict at the stall limit
+STAGES = ("notice", "acknowledge", "decide", "commit", "deliver", "regroup")
 COORDINATOR_OUT_S = 5.0
 REAL_TIMING = {"step_s": 10.0, "collective_timeout_s": 600.0, "resync_s": 15.0}
-MAIN_TIMING = REAL_TIMING | {"resync_s": 40.0}
 
 SIZES: dict[str, dict[str, Any]] = {
     "small": {"job": {"tp": 4, "pp": 2, "dp": 8}, "storm": {"events": 10_000}},
     "medium": {"job": {"tp": 8, "pp": 4, "dp": 32}, "storm": {"events": 100_000}},
-    "model": {  # of the last, small enough for hundreds of faults in virtual time
-        "job": {"tp": 1, "pp": 2, "dp": 6, "hosts_per_rack": 2},
-        "timing": MAIN_TIMING | {"charged_replicas": 1024},
-        "storm": {"events": 0},
-    },
     "full": {
         "job": {"tp": 8, "pp": 16, "dp": 192},
-        "timing": MAIN_TIMING,
+        "timing": REAL_TIMING,
         "storm": {"events": 2_400_000, "loud_hosts": 8},
     },
     "huge": {
         "job": {"tp": 8, "pp": 16, "dp": 1024},
-        "timing": MAIN_TIMING,
+        "timing": REAL_TIMING,
         "storm": {"events": 12_800_000, "loud_hosts": 43},
     },
 }
@@ -67,87 +52,102 @@ def sized(size: str) -> dict[str, Any]:
     return tables | {"job": tables["job"] | {"coordinators": 5}, "clock": {"skew_ms": 50.0}}
 
 
-def mix(faults: int) -> Counter[str]:
-    """How many of each kind come nearest to the fleets' shares."""
-    deck = [name for name, kind in KINDS.items() for _ in range(kind.share)]
-    return Counter(deck[(2 * turn + 1) * len(deck) // (2 * faults)] for turn in range(faults))
-
-
 def with_faults(
-    base: dict[str, Any],
-    counts: Mapping[str, int],
-    lose: Loss,
-    seed: int,
-    every: int = 0,
-    part: tuple[int, int] = (0, 1),
+    base: dict[str, Any], kinds: Sequence[str], each: int, lose: Loss, seed: int, every: int = 0
 ) -> dict[str, Any]:
     """A scenario with `base`'s job. Each kind's faults hit random hosts, spread evenly over a step.
 
-    They come `every` so many steps, or by default each after the last one's recovery. If they are
-    dealt among several runs, `part` says which of how many this is.
+    They come `every` so many steps, or by default each after the last one's recovery.
     """
     tables = {key: table for key, table in base.items() if key not in ("fault", "expect")}
     scenario = validate(tables, Scenario)
     job, timing, draw = scenario.spec(), scenario.timing.spec(), random.Random(seed)
     topology = Topology(job)
-    order = [(kind, turn) for kind, count in counts.items() for turn in range(count)]
+    order = [(kind, turn) for kind in kinds for turn in range(each)]
     draw.shuffle(order)
-    order, seed = order[part[0] :: part[1]], seed + part[0]
-    draw = random.Random(seed) if part[0] else draw
     replicas = draw.sample(range(job.dp), job.dp)
     faults: list[dict[str, Any]] = []
-    step, last_step, longest, plans, spent = CALM_STEPS + 1, 0, 0, 0, 0
+    step, last_step, longest = CALM_STEPS + 1, 0, 0
     for number, (kind, turn) in enumerate(order):
-        host = job.hosts[draw.choice(topology.places_of(replicas[number % job.dp]))]
-        name, delay_s = f"{kind}.{number}", (turn + draw.random()) / counts[kind] * timing.step_s
-        waits_s = KINDS[kind].waits * timing.stall_limit_s
-        fault: dict[str, Any] = {"id": name, "kind": kind, "target": [f"holder:{host}"]}
-        fault |= {"after_step": step, "delay_s": round(delay_s, 3), "storm": kind != "maintenance"}
-        if kind == "switch_down":
-            if number >= job.dp:
-                raise ValueError(
-                    f"with switches among them, {job.dp} replicas allow as many faults"
-                )
-            fault["target"] = [rack := scenario.fabric.leaf(host)]
-            spent += len(scenario.racks[rack])
-        elif kind == "wrong_numbers":
-            fault["size"] = draw.choice(["nan", "spike"])
-        elif kind == "storage_wait" and waits_s < timing.collective_timeout_s / 2:
-            fault["for_s"] = waits_s
-        plans += "for_s" not in fault
-        faults.append(fault)
+        place = draw.choice(topology.places_of(replicas[number % job.dp]))
+        name, delay_s = f"{kind}.{number}", (turn + draw.random()) / each * timing.step_s
+        when = {"after_step": step, "delay_s": round(delay_s, 3), "storm": True}
+        faults.append({"id": name, "kind": kind, "target": [f"holder:{job.hosts[place]}"]} | when)
         loss = SOME_LOSSES[turn % len(SOME_LOSSES)] if lose == "some" else lose
-        if loss == "peak" and (kind, turn) != (next(iter(counts)), 0):
-            loss = "none"
         if loss != "none":
-            faults.append(_coordinator_loss(name, loss, scenario))
+            faults.append(_coordinator_loss(name, loss, len(scenario.coordinators)))
+        waits_s = 0.0 if kind in AT_ONCE else timing.stall_limit_s
         out_s = 0.0 if loss == "none" else COORDINATOR_OUT_S
         steps = math.ceil((waits_s + max(timing.resync_s, out_s) + 2) / timing.step_s) + 3
         last_step, longest = max(last_step, step + steps + CALM_STEPS), max(longest, steps)
-        dragged = math.ceil(waits_s / timing.step_s) * KINDS[kind].drags
-        step += every + dragged if every else steps + CALM_STEPS
+        step += every or steps + CALM_STEPS
     # Each fault takes one host out for good, and each swap under way borrows a replica's worth.
-    # Successors that start before their plans may have only half the pool.
     under_way = math.ceil(longest / every) if every else 1
-    spares = len(order) + spent + 2 * under_way * len(topology.places_of(0))
+    spares = len(order) + (under_way + 1) * len(topology.places_of(0))
     return tables | {
         "name": "bench",
         "seed": seed,
         "duration_s": math.ceil(last_step * timing.step_s),  # at least: it waits for its faults
         "job": tables.get("job", {}) | {"spares": spares},
         "fault": faults,
-        "expect": {"plans": [plans] * 2, "full_restarts": [0, 0], "final_replicas": job.dp},
+        "expect": {"plans": [len(order)] * 2, "full_restarts": [0, 0], "final_replicas": job.dp},
     }
 
 
-def _coordinator_loss(of: str, lose: Loss, scenario: Scenario) -> dict[str, Any]:
-    """The largest minority, the proposer among them, at the fault or in its storm's burst."""
-    at_peak = {"on": "first_symptom", "delay_s": scenario.storm.burst_s / 2}
+def _coordinator_loss(of: str, lose: Loss, coordinators: int) -> dict[str, Any]:
+    """The largest minority, the proposer among them, at the moment of the fault."""
     return {
         "id": f"{of}.{lose}",
-        "kind": "coord_stall" if lose == "freeze" else "coord_crash",
-        "target": ["leader", *["follower"] * (len(scenario.coordinators) // 2 - 1)],
+        "kind": "coord_crash" if lose == "kill" else "coord_stall",
+        "target": ["leader", *["follower"] * (coordinators // 2 - 1)],
         "on": "injected",
         "of": of,
         "for_s": COORDINATOR_OUT_S,
-    } | (at_peak if lose == "peak" else {})
+    }
+
+
+class Charge(NamedTuple):
+    lost_s: float
+    replica_steps_dropped: int
+
+
+def charges(scenario: Scenario, history: History) -> dict[str, Charge]:
+    """By fault. The last one's period ends with the run."""
+    run = Run(scenario, history)
+    lag, hits = Lag(run), [hit for hit in run.faults.values() if hit.fault.hits == "hosts"]
+    hits.sort(key=lambda hit: hit.at_s)
+    firsts = [sum(step.at_s <= hit.at_s for step in run.steps) - 1 for hit in hits]
+    periods = pairwise([*firsts, len(run.steps) - 1])
+    return {
+        hit.fault.id: Charge(
+            lag.growth_s(steps), sum(run.job.dp - len(step.members) for step in steps[1:])
+        )
+        for hit, (first, last) in zip(hits, periods, strict=True)
+        if first >= 0 and (steps := run.steps[first : last + 1])
+    }
+
+
+def samples(
+    scenario: Scenario, history: History, outcome: Outcome
+) -> dict[str, dict[str, list[float]]]:
+    """Fault kind -> what was measured -> one value in seconds for each incident."""
+    stages = {each.incident: each.spent_s for each in history.of(Stages)}
+    measured: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
+    for number, verdict in enumerate(outcome.verdicts, 1):
+        if (kind := _kind(scenario, outcome, verdict)) is None or verdict.after_s is None:
+            continue
+        row = measured[kind]
+        row["verdict"].append(verdict.after_s)
+        for stage in STAGES:
+            if stage in stages.get(number, {}):
+                row[f"  {stage}"].append(stages[number][stage])
+    return measured
+
+
+def _kind(scenario: Scenario, outcome: Outcome, verdict: VerdictSeen) -> str | None:
+    answered = [
+        fault
+        for fault in outcome.faults
+        if fault.at_s <= verdict.at_s and not set(fault.hosts).isdisjoint(verdict.hosts)
+    ]
+    return scenario.fault(answered[-1].id).kind if answered else None

@@ -181,8 +181,6 @@ def _began_s(run: Run, hit: Injected, by_s: float) -> float:
         resync_s = run.scenario.timing.resync_s
         over_s = [made.at_s + resync_s for made, plan in run.plans if plan.scope == "full"]
         over_s += [each.until_s for each in run.faults.values() if isinstance(each.fault, BLOCKS)]
-        if not steps_s and _is_held_throughout(run, hit, by_s):
-            return by_s
         return max([hit.at_s, *(steps_s[:2] or (at_s for at_s in over_s if at_s < by_s))])
     if isinstance(hit.fault, faults.PathBlackhole):  # it may be idle until the gradient sum
         whole = (s for s in run.steps if s.at_s <= by_s and len(s.members) == run.job.dp)
@@ -191,21 +189,6 @@ def _began_s(run: Run, hit: Injected, by_s: float) -> float:
         due_s = max(hit.at_s, last_s + run.scenario.timing.step_s)
         return min(max(due_s, _last_move_s(run, hit, by_s)), due_s + run.scenario.timing.step_s)
     return hit.at_s
-
-
-def _is_held_throughout(run: Run, hit: Injected, by_s: float) -> bool:
-    """Whether an earlier fault stopped every replica, and neither ended nor was replaced."""
-    return any(
-        other.at_s < hit.at_s
-        and min(other.until_s, _replaced_s(run, other)) >= by_s
-        and (len(_struck(run, other, other.at_s)) == run.job.dp or not _sat_out(run, other, by_s))
-        for other in causes(run, hit.at_s)
-        if isinstance(other.fault, BLOCKS | faults.HostCrash) and _struck(run, other, other.at_s)
-    )
-
-
-def _sat_out(run: Run, hit: Injected, by_s: float) -> bool:
-    return any(hit.at_s < made.at_s <= by_s and made.before.healing for made in run.decisions)
 
 
 def _mismatched_s(run: Run, hit: Injected, by_s: float) -> float:
@@ -236,7 +219,7 @@ def _blind_s(
 ) -> float:
     troubles = [hit for hit in run.faults.values() if hit.fault.hits == "coordinators"]
     hidden = [(each.at_s, each.until_s) for each in run.pauses if each.pause.replica is None]
-    hidden += _loading(run, root) + _named_already(run, root) + _all_dark(run) + excused
+    hidden += _loading(run, root) + _named_already(run, root) + excused
     changes_s = {at_s for hit in troubles for at_s in (hit.at_s, hit.until_s)}
     changes_s.update(at_s for span in hidden for at_s in span)
     edges_s = sorted({from_s, to_s, *(at_s for at_s in changes_s if from_s < at_s < to_s)})
@@ -255,17 +238,6 @@ def _blind_s(
         and not set(hit.targets).isdisjoint(root.targets)
     )
     return blind_s + max(lags_s, default=0.0)
-
-
-def _all_dark(run: Run) -> list[tuple[float, float]]:
-    """While no host of the job reaches a coordinator, nothing shows that the job has stopped."""
-    cuts = [hit for hit in run.faults.values() if isinstance(hit.fault, faults.SwitchDown)]
-    edges_s = sorted({at_s for hit in cuts for at_s in (hit.at_s, hit.until_s)})
-    return [
-        (at_s, end_s)
-        for at_s, end_s in pairwise(edges_s)
-        if {*run.job.hosts} <= {h for x in cuts if x.at_s <= at_s < x.until_s for h in x.targets}
-    ]
 
 
 def _has_majority(run: Run, troubles: list[Injected]) -> bool:

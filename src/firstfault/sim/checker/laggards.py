@@ -6,7 +6,6 @@ from itertools import permutations
 from firstfault.sim import faults
 from firstfault.sim.checker.numbers import miscalculating
 from firstfault.sim.checker.run import Run
-from firstfault.sim.checker.switches import behind_slow_links
 from firstfault.sim.traces import Worker
 
 SLOW_FACTOR = 1.4
@@ -40,8 +39,7 @@ def laggards(run: Run, by_s: float) -> dict[str, set[str]]:
         if sum(count > 1 for count in Counter(ends).values()) > 1:
             outages[host] += len(ends)
     flaky = {host for host, n in outages.items() if n >= FLAKY_OUTAGES}
-    wrong = miscalculating(run, by_s)
-    return {"slow": slow, "flaky": flaky, "wrong": wrong, **behind_slow_links(run, by_s)}
+    return {"slow": slow, "flaky": flaky, "wrong": miscalculating(run, by_s)}
 
 
 def _slow_in_the_trace(run: Run) -> set[str]:

@@ -1,12 +1,11 @@
 """Which hosts have computed wrongly, and which steps hold what they computed."""
 
-from collections.abc import Iterator
-from dataclasses import replace
-
-from firstfault.job.view import View
+from firstfault.rank.numbers.review import PATROL_STEPS
 from firstfault.sim import faults
 from firstfault.sim.checker.run import Injected, Run, Step
-from firstfault.sim.history import Applied, Exited, Spoiled
+from firstfault.sim.history import Applied
+
+_QUIET = "quiet", "gradient"
 
 
 def miscalculating(run: Run, by_s: float) -> set[str]:
@@ -14,49 +13,35 @@ def miscalculating(run: Run, by_s: float) -> set[str]:
     return {host for hit in hits if hit.at_s <= by_s for host in hit.targets}
 
 
-def wrecks(run: Run) -> Iterator[Injected]:
-    """A rank ends on weights that no twin can heal. Each is given as a fault from then on."""
-    for hit in run.faults.values():
-        if isinstance(hit.fault, faults.WrongNumbers) and hit.fault.where == "weights":
-            for ended in run.history.of(Exited):
-                at_s = ended.at_s - run.zero_s
-                view = next((made.before for made in run.decisions if made.at_s > at_s), run.view)
-                is_own = ended.generation == view.generation(run.topology.replica(ended.ranks[0]))
-                if ended.host in hit.targets and is_own and at_s >= hit.at_s:
-                    yield replace(hit, targets=(ended.host,), at_s=at_s)
-
-
-def may_leave_out(run: Run, view: View, replicas: set[int], at_s: float) -> bool:
-    """A quiet error that no third replica can place leaves a loop unverified, and NaNs untested.
-
-    A step may then lack the replicas of hosts that compute wrongly, and one for each bad batch.
-    """
-    fired = [hit.fault for hit in run.faults.values() if hit.at_s <= at_s]
-    sizes = {f.size for f in fired if isinstance(f, faults.WrongNumbers | faults.BadBatch)}
-    if not sizes >= {"quiet", "nan"}:
-        return False
-    wrong = miscalculating(run, at_s)
-    places = (place for host, place in view.places(run.job).items() if host in wrong)
-    sound = replicas.difference(*map(run.topology.replicas_at, places))
-    return len(sound) <= sum(isinstance(each, faults.BadBatch) for each in fired)
-
-
-def final_steps(run: Run) -> list[Step]:
-    """Those that no rollback has discarded, the latest first."""
-    final: list[Step] = []
-    for step in sorted(run.steps, key=lambda each: (each.lineage, each.step), reverse=True):
-        final += [step] * (not final or step.step < final[-1].step)
-    return final
-
-
 def wrong_steps(run: Run) -> int:
     """In the final state: those with a quiet error, and all from a gross one on."""
-    wrong = {(each.lineage, each.step) for each in run.history.of(Spoiled)}
-    wrong.update(
+    differing = {
         (applied.lineage, applied.step)
         for applied in run.history.of(Applied)
         if (right := run.recomputed.get((applied.lineage, applied.step)))
         for rank, state in zip(applied.ranks, applied.states, strict=True)
         if state != right[run.topology.shard(rank)]
-    )
-    return sum((step.lineage, step.step) in wrong for step in final_steps(run))
+    }
+    final: list[Step] = []
+    for step in sorted(run.steps, key=lambda each: (each.lineage, each.step), reverse=True):
+        final += [step] * (not final or step.step < final[-1].step)
+    quiet = {each for hit in run.faults.values() for each in _quietly_wrong(run, hit, final)}
+    return len(quiet | (differing & {(step.lineage, step.step) for step in final}))
+
+
+def _quietly_wrong(run: Run, hit: Injected, steps: list[Step]) -> list[tuple[int, int]]:
+    fault, found = hit.fault, []
+    if not isinstance(fault, faults.WrongNumbers) or (fault.size, fault.where) != _QUIET:
+        return []
+    for step in (each for each in reversed(steps) if hit.at_s < each.at_s < hit.until_s):
+        places = run.views[step.view].places(run.job) if step.view in run.views else {}
+        ranks = (run.topology.ranks_at(places[host]) for host in hit.targets if host in places)
+        replicas = {
+            run.topology.replica(r) for own in ranks for r in own[fault.gpu : fault.gpu + 1]
+        }
+        is_mended = (
+            (step.step - 1) % PATROL_STEPS == 0 and len(step.members) > 2 and run.job.elastic
+        )
+        if not (is_mended or replicas.isdisjoint(step.members)):
+            found.append((step.lineage, step.step))
+    return found[:1] if fault.once else found

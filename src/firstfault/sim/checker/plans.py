@@ -7,7 +7,6 @@ from zlib import crc32
 
 from firstfault import records
 from firstfault.sim import faults
-from firstfault.sim.checker.operations import asked_for
 from firstfault.sim.checker.run import Decision, Judgement, Run
 from firstfault.sim.checker.verdicts import served
 from firstfault.sim.history import Accepted, Chosen, Exited, Started
@@ -52,10 +51,11 @@ def only_dependents_are_touched(run: Run) -> Iterator[str]:
         findings = (found for each in judged for found in each.verdict.findings)
         if any(found.trouble == "raised" and not found.hosts for found in findings):
             roots |= _dead(run, made)  # an error with no root restarts what it has killed
-        roots |= _evicted(run, made, plan, roots)
-        roots.update(made.before.parked, asked_for(run, made, plan))
+        if isinstance(made.record, records.Evict):
+            roots |= served(run, made.before, made.record.hosts)
+        roots.update(made.before.parked)
         if plan.trigger == "stalled_healing":
-            roots.update(made.before.healing, _dead(run, made).intersection(made.before.updated))
+            roots.update(made.before.healing)
         if extra := sorted(set(plan.replicas) - run.topology.closure(roots)):
             yield f"epoch {plan.epoch} restarts replicas {extra}, which depend on no root"
         for place in plan.moves:
@@ -70,9 +70,9 @@ def only_dependents_are_touched(run: Run) -> Iterator[str]:
 
 def no_survivor_restarts(run: Run) -> Iterator[str]:
     ordered = {plan.epoch: set(plan.replicas) for _, plan in run.plans}
-    ordered[0] = set(range(run.scenario.job.dp))
+    ordered[0] = set(range(run.job.dp))
     starts: Counter[tuple[int, int]] = Counter()
-    for started in run.under_plans(Started):
+    for started in run.history.of(Started):
         generation = started.generation
         for rank in started.ranks:
             starts[rank, generation] += 1
@@ -118,22 +118,9 @@ def _failed(run: Run, judged: Judgement) -> set[int]:
     return served(run, judged.before, judged.verdict.hosts) | set(map(run.topology.replica, ranks))
 
 
-def _evicted(run: Run, made: Decision, plan: records.Plan, roots: set[int]) -> set[int]:
-    """The replicas of hosts that are to leave. Another plan may move only those of its own."""
-    hosts: set[str] = set()
-    for record in (each.record for each in run.decisions[: made.slot + 1]):
-        if isinstance(record, records.Evict):
-            hosts.update(record.hosts)
-        elif isinstance(record, records.Release) and record.incident is None:
-            hosts.difference_update(record.hosts)
-    each = (served(run, made.before, (host,)) for host in hosts)
-    own = run.topology.closure(roots)
-    return set().union(*(some for some in each if plan.trigger == "eviction" or some & own))
-
-
 def _dead(run: Run, made: Decision) -> set[int]:
     """The replicas of which a process had really ended before this record."""
-    exits = (each for each in run.under_plans(Exited) if each.at_s - run.zero_s < made.at_s)
+    exits = (each for each in run.history.of(Exited) if each.at_s - run.zero_s < made.at_s)
     ended = ((run.topology.replica(rank), each.generation) for each in exits for rank in each.ranks)
     return {replica for replica, born in ended if born == made.before.generation(replica)}
 

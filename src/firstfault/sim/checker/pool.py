@@ -16,7 +16,6 @@ from firstfault.sim import faults
 from firstfault.sim.checker.laggards import laggards
 from firstfault.sim.checker.run import Injected, Run
 from firstfault.sim.checker.stops import stops_its_hosts
-from firstfault.sim.checker.switches import is_an_uplinks
 from firstfault.sim.checker.verdicts import blocked_starts
 from firstfault.sim.history import Chosen, Disturbed
 from firstfault.sim.physical.diagnosis import BREAKS
@@ -66,12 +65,12 @@ def _hinders(hit: Injected) -> bool:
     return isinstance(
         hit.fault,
         faults.HostCrash | faults.HostFreeze | faults.NicDown | faults.SwitchDown
-        | faults.PathBlackhole | faults.ReporterCrash | faults.MgmtPartition | faults.SlowLink,
+        | faults.PathBlackhole | faults.ReporterCrash | faults.MgmtPartition,
     )  # fmt: skip
 
 
 def _why_innocent(run: Run, host: str) -> str:
-    hits = [h for h in run.faults.values() if host in h.targets and not is_an_uplinks(run, h, host)]
+    hits = [hit for hit in run.faults.values() if host in hit.targets]
     if any(isinstance(hit.fault, faults.GpuFatal | faults.WrongNumbers) for hit in hits):
         return ""
     if any(_fails_a_test(hit, at_s) for hit in hits for at_s in _failures_s(run, host)):

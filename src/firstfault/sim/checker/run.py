@@ -5,25 +5,19 @@ Every time here is on the scenario's clock: seconds since the first committed st
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cached_property
-from typing import TypeVar
-
-from msgspec.structs import replace
 
 from firstfault import records
 from firstfault.attribution import bundle
 from firstfault.attribution.verdict import Verdict
 from firstfault.job.topology import Topology
-from firstfault.job.view import View, is_ticket
+from firstfault.job.view import View
 from firstfault.recovery.state import JobState
 from firstfault.sim import history as seen
 from firstfault.sim.faults import Fault
 from firstfault.sim.rank import model
 from firstfault.sim.scenario import Pause, Scenario
-
-_Life = TypeVar("_Life", seen.Started, seen.Exited)
 
 
 @dataclass(frozen=True)
@@ -82,6 +76,7 @@ class Run:
     def __init__(self, scenario: Scenario, history: seen.History) -> None:
         self.scenario, self.history = scenario, history
         self.job = scenario.spec()
+        self.topology = Topology(self.job)
         self.zero_s = history.zero_s
         lifted = {end.fault: end.at_s - self.zero_s for end in history.of(seen.Lifted)}
         self.faults = {
@@ -101,8 +96,6 @@ class Run:
         self.view = View()
         self.unfoldable = ""  # why the records after `decisions` make no sense, if they do not
         self._fold()
-        self.job = self.view.sized(self.job)  # with every place that it has had
-        self.topology = Topology(self.job)
 
     def _fold(self) -> None:
         first: dict[int, seen.Chosen] = {}
@@ -138,18 +131,6 @@ class Run:
             found += [Paused(pause, step.at_s, until_s) for pause in due]
         return found
 
-    @cached_property
-    def starvations(self) -> list[seen.Starved]:
-        return self.history.of(seen.Starved)
-
-    @cached_property
-    def noticed_s(self) -> dict[tuple[str, int, int], list[float]]:
-        """When first symptoms were logged, by host, rank and epoch."""
-        found = defaultdict(list)
-        for each in self.history.of(seen.Noticed):
-            found[each.host, each.rank, each.epoch].append(each.at_s - self.zero_s)
-        return found
-
     def pauses_at(self, at_s: float) -> list[Paused]:
         """Those that had begun, and that the job had not been seen to get past."""
         return [
@@ -182,14 +163,11 @@ class Run:
     @cached_property
     def recomputed(self) -> dict[tuple[int, int], list[int]]:
         """Every shard's state after each (lineage, step), from the steps' members alone."""
-        views = {view.lineage: view for view in self.views.values()}
+        restores = {view.lineage: view.restore for view in self.views.values()}
         states: dict[tuple[int, int], list[int]] = {}
         reached: dict[int, list[int]] = {}  # by step, in any lineage so far
-        for lineage, view in sorted(views.items()):
-            if view.rollback and (back := view.goes_back_to):
-                had = [key for key in states if key[1] == back and key[0] < view.rollback.epoch]
-                states.update({(lineage, back): states[max(had)]} if had else {})
-            elif (restore := view.restore) is None:
+        for lineage, restore in sorted(restores.items()):
+            if restore is None:
                 states[lineage, 0] = model.initial_states(self.job)
             elif (restore.lineage, restore.step) in states:
                 states[lineage, restore.step] = states[restore.lineage, restore.step]
@@ -214,28 +192,12 @@ class Run:
                 steps[key] = Step(*key, applied.at_s - self.zero_s, applied.members, applied.view)
         return list(steps.values())
 
-    def under_plans(self, kind: type[_Life]) -> Iterator[_Life]:
-        """A prepared process counts only if a plan adopted it, and then has that generation."""
-        given = {
-            (replica, prepared.ticket): plan.epoch
-            for made, plan in self.plans
-            for replica in plan.adopted
-            if (prepared := made.before.preparation_of(replica))
-        }
-        for each in self.history.of(kind):
-            if not is_ticket(each.generation):
-                yield each
-                continue
-            for rank in each.ranks:
-                if epoch := given.get((self.topology.replica(rank), each.generation)):
-                    yield replace(each, ranks=(rank,), generation=epoch)
-
     @cached_property
     def restarts(self) -> dict[int, int]:
         """How often each replica's processes were seen to start again under partial plans."""
         full = {0, *(plan.epoch for _, plan in self.plans if plan.scope == "full")}
         generations: dict[int, set[int]] = defaultdict(set)
-        for started in self.under_plans(seen.Started):
+        for started in self.history.of(seen.Started):
             if started.generation not in full:
                 for rank in started.ranks:
                     generations[self.topology.replica(rank)].add(started.generation)
@@ -246,12 +208,12 @@ class Run:
         """Each rank that has a live process of its current generation at the end, and where."""
         gone = {
             (exited.host, rank, exited.generation)
-            for exited in self.under_plans(seen.Exited)
+            for exited in self.history.of(seen.Exited)
             for rank in exited.ranks
         }
         return {
             rank: started.host
-            for started in self.under_plans(seen.Started)
+            for started in self.history.of(seen.Started)
             for rank in started.ranks
             if started.generation == self.view.generation(self.topology.replica(rank))
             and (started.host, rank, started.generation) not in gone

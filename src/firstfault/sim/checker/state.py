@@ -7,7 +7,6 @@ views and no step protocol.
 from collections.abc import Iterator
 
 from firstfault.job.view import View
-from firstfault.sim.checker.numbers import may_leave_out
 from firstfault.sim.checker.run import Run, Step
 from firstfault.sim.history import Applied, Repeated, StaleAct
 
@@ -23,8 +22,6 @@ def old_epochs_are_fenced(run: Run) -> Iterator[str]:
             continue
         members = set(view.members(run.job))
         least = members - _may_stand_by(view, before.get((applied.lineage, applied.step)))
-        if may_leave_out(run, view, least - set(applied.members), applied.at_s - run.zero_s):
-            least = set()
         if not least <= set(applied.members) <= members:
             yield f"step {applied.step} was not trained by the members of its view, {view.number}"
         acting = zip(map(run.topology.replica, applied.ranks), applied.generations, strict=True)

@@ -12,7 +12,6 @@ from dataclasses import dataclass
 from firstfault import records
 from firstfault.sim import faults
 from firstfault.sim.checker.laggards import laggards
-from firstfault.sim.checker.numbers import wrecks
 from firstfault.sim.checker.run import Decision, Injected, Run
 from firstfault.sim.checker.verdicts import (
     BLOCKS,
@@ -24,7 +23,7 @@ from firstfault.sim.checker.verdicts import (
     longest_pass_s,
     served,
 )
-from firstfault.sim.history import Disturbed
+from firstfault.sim.history import Disturbed, Starved
 
 # A replica has shown that a fault is behind it once it has committed this many steps. The first
 # may be one that was already decided when the fault began.
@@ -54,7 +53,7 @@ def only_the_stopped_are_dropped(run: Run) -> Iterator[str]:
     for made, replica in needless_sit_outs(run):
         yield f"replica {replica} sat out at {made.at_s:.1f} s, though it had not stopped"
     for made, plan in run.plans:
-        if plan.trigger in ("operator", "eviction", "resize", "rollout"):
+        if plan.trigger in ("operator", "eviction"):
             continue
         stopped = _stopped(run, made)
         if plan.scope == "full":
@@ -66,7 +65,6 @@ def only_the_stopped_are_dropped(run: Run) -> Iterator[str]:
         lagging = tuple(set[str]().union(*laggards(run, made.at_s).values()))
         stopped |= run.topology.closure(served(run, made.before, lagging + _crashed(run, plan)))
         stopped |= _last_to_disagree(run, made, plan, stopped) | _kept_out(run, made, plan)
-        stopped |= _tied(run, made, lagging)
         for replica in sorted(set(plan.replicas) - stopped - set(made.before.parked)):
             yield f"replica {replica} was restarted at {made.at_s:.1f} s, though it had not stopped"
 
@@ -84,30 +82,10 @@ def _could_train_on(run: Run, made: Decision, plan: records.Plan, stopped: set[i
     return sound if len(sound) >= run.job.min_replicas else []
 
 
-def _tied(run: Run, made: Decision, lagging: tuple[str, ...]) -> set[int]:
-    """Of two replicas, nothing shows which has a quiet error until one of them has moved."""
-    verdict = made.record.verdict if isinstance(made.record, records.Ruling) else None
-    quiet = {
-        h
-        for hit in run.faults.values()
-        if isinstance(hit.fault, faults.WrongNumbers) and hit.fault.size == "quiet"
-        for h in hit.targets
-    }
-    if verdict is None or verdict.findings[0].trouble != "wrong":
-        return set()
-    members = set(made.before.members(run.job))
-    return members if len(members) == 2 and quiet.intersection(lagging, verdict.hosts) else set()
-
-
 def _last_to_disagree(run: Run, made: Decision, plan: records.Plan, stopped: set[int]) -> set[int]:
     """The sound side of a mismatch that this plan answers, if no third could be seen to join it."""
     active = [hit for hit in run.faults.values() if hit.at_s <= made.at_s < hit.until_s]
-    # A rank stays in the wrong operation that it has entered, though its fault has ended since.
-    stepped_s = max((step.at_s for step in run.steps if step.at_s <= made.at_s), default=-math.inf)
-    since = (
-        hit for hit in run.faults.values() if hit.at_s <= made.at_s and stepped_s < hit.until_s
-    )
-    mismatching = (hit for hit in since if isinstance(hit.fault, faults.CollectiveMismatch))
+    mismatching = (hit for hit in active if isinstance(hit.fault, faults.CollectiveMismatch))
     faulty = {host for hit in mismatching for host in hit.targets}
     suspects = tuple(
         host
@@ -144,7 +122,7 @@ def _kept_out(run: Run, made: Decision, plan: records.Plan) -> set[int]:
 def _crashed(run: Run, plan: records.Plan) -> tuple[str, ...]:
     """Hosts that it answers a process's death on. Their other replicas train until it comes."""
     named = {h for j in run.judgements if j.number in plan.incidents for h in j.verdict.hosts}
-    ending = faults.RankCrash | faults.WrongNumbers  # which ends a rank whose weights it wrecks
+    ending = faults.RankCrash | faults.WrongNumbers  # which ends a rank that has no twin left
     crashes = (hit for hit in run.faults.values() if isinstance(hit.fault, ending))
     return tuple(host for hit in crashes for host in hit.targets if host in named)
 
@@ -195,8 +173,6 @@ def _stops(run: Run, made: Decision) -> Iterator[_Stop]:
     for hit in blocked_starts(run):
         if hit.at_s < made.at_s:  # a plan is no excuse for itself
             yield _Stop(served(run, made.before, hit.targets), hit.at_s, hit.until_s)
-    for hit in wrecks(run):
-        yield _Stop(served(run, made.before, hit.targets), hit.at_s, hit.at_s, needs_restart=True)
     for paused in run.pauses:
         if paused.pause.replica is not None:
             yield _Stop({paused.pause.replica}, paused.at_s, paused.until_s)
@@ -204,15 +180,10 @@ def _stops(run: Run, made: Decision) -> Iterator[_Stop]:
             yield _Stop(everyone, paused.at_s, paused.until_s)
     for outside in run.history.of(Disturbed):
         yield _Stop(served(run, made.before, outside.hosts), -math.inf, math.inf)
-    latest = {  # which says all that the earlier ones do. A large run has millions
-        run.topology.replica(rank): starved
-        for starved in run.starvations
-        if starved.at_s - starved.for_s - run.zero_s <= made.at_s
-        for rank in starved.ranks
-    }
-    for replica, starved in latest.items():
+    for starved in run.history.of(Starved):
         until_s = starved.at_s - run.zero_s
-        yield _Stop({replica}, until_s - starved.for_s, until_s)
+        replicas = {run.topology.replica(rank) for rank in starved.ranks}
+        yield _Stop(replicas, until_s - starved.for_s, until_s)
 
 
 def _stalled_since_s(run: Run, stall: Injected) -> float:

@@ -15,9 +15,9 @@ from firstfault.evidence.events import Event
 from firstfault.job.view import View
 from firstfault.sim import faults
 from firstfault.sim.checker.laggards import laggards
-from firstfault.sim.checker.numbers import miscalculating, wrecks
+from firstfault.sim.checker.numbers import miscalculating
 from firstfault.sim.checker.run import Injected, Judgement, Run
-from firstfault.sim.history import Disturbed
+from firstfault.sim.history import Disturbed, Noticed
 from firstfault.sim.physical.diagnosis import BREAKS
 from firstfault.sim.scenario import LONGEST_DEFAULT_PASS_S, Pause, Scenario
 
@@ -72,7 +72,6 @@ def causes(run: Run, by_s: float) -> list[Injected]:
     hits = [hit for hit in run.faults.values() if stops_the_job(run, hit)]
     least_s = RIDES_OUT * run.job.timing.stall_limit_s
     hits += [hit for hit in blocked_starts(run) if hit.until_s - hit.at_s >= least_s]
-    hits += wrecks(run)
     return sorted((hit for hit in hits if hit.at_s <= by_s), key=lambda hit: hit.at_s)
 
 
@@ -103,8 +102,13 @@ def served(run: Run, view: View, hosts: tuple[str, ...]) -> set[int]:
 
 def no_innocent_host(run: Run) -> Iterator[str]:
     for judged in run.judgements:
-        has_cause = grounds(run, judged) or long_pauses(run, judged) or judged.bundle.laggard
-        if not (has_cause or judged.bundle.lost or run.history.of(Disturbed)):
+        has_cause = causes(run, judged.at_s) or long_pauses(run, judged) or judged.bundle.laggard
+        if not (
+            has_cause
+            or judged.bundle.lost
+            or _stopped_early(run, judged)
+            or run.history.of(Disturbed)
+        ):
             yield f"verdict {judged.number} came with no fault that the job could not ride out"
         for finding, innocent in wrongly_named(run, judged):
             verb = "blames" if finding.outcome == "attributed" else "suspects only"
@@ -113,13 +117,13 @@ def no_innocent_host(run: Run) -> Iterator[str]:
 
 def wrongly_named(run: Run, judged: Judgement) -> Iterator[tuple[Finding, list[str]]]:
     """Each finding that blames an innocent host, or suspects none but innocent ones."""
-    own = (h for h in grounds(run, judged) if not isinstance(h.fault, faults.CommonCause))
+    own = (h for h in causes(run, judged.at_s) if not isinstance(h.fault, faults.CommonCause))
     guilty = {host for hit in own for host in hit.targets}
     guilty.update(host for outside in run.history.of(Disturbed) for host in outside.hosts)
     for pause in long_pauses(run, judged):
         if pause.replica is not None:  # it cannot be told from a hang
             guilty |= run.hosts_of(pause.replica, judged.before)
-    guilty.update(miscalculating(run, judged.at_s))
+    guilty.update(_stopped_early(run, judged), miscalculating(run, judged.at_s))
     for finding in judged.verdict.findings:
         earned = laggards(run, judged.at_s).get(finding.trouble or "", guilty)
         innocent = [host for host in finding.hosts if host not in earned]
@@ -128,26 +132,19 @@ def wrongly_named(run: Run, judged: Judgement) -> Iterator[tuple[Finding, list[s
             yield finding, innocent
 
 
-def grounds(run: Run, judged: Judgement) -> list[Injected]:
-    """The faults that this verdict may be about, earliest first."""
-    hits = causes(run, judged.at_s)
-    hits += [hit for hit in _stopped_early(run, judged) if hit not in hits]
-    return sorted(hits, key=lambda hit: hit.at_s)
-
-
-def _stopped_early(run: Run, judged: Judgement) -> list[Injected]:
-    """For an early verdict: what had stopped a host as it was drafted, and not only just.
+def _stopped_early(run: Run, judged: Judgement) -> set[str]:
+    """For an early verdict: the hosts that were stopped as it was drafted, and not only just.
 
     Whether that was long enough for a plan is checked at the plan.
     """
     if not all(finding.early for finding in judged.verdict.findings):
-        return []
+        return set()
     drafted_s = judged.at_s - EARLY_NEWS_SETTLES * run.job.timing.settle_s
     # Behind a dead agent, a slow host cannot be told from a stopped one, so it is not named.
     kinds = BLOCKS if judged.verdict.hosts else BLOCKS | faults.CommonCause | faults.Straggler
     stops = (hit for hit in run.faults.values() if isinstance(hit.fault, kinds))
     active = (hit for hit in stops if hit.at_s <= judged.at_s and drafted_s < hit.until_s)
-    return [hit for hit in active if _shows(run, hit, judged.at_s)]
+    return {host for hit in active if _shows(run, hit, judged.at_s) for host in hit.targets}
 
 
 def _shows(run: Run, hit: Injected, at_s: float) -> bool:
@@ -188,15 +185,6 @@ def no_plan_before_its_time(run: Run) -> Iterator[str]:
                 yield f"epoch {plan.epoch} answers an early verdict before the stall limit"
 
 
-def no_page_before_its_time(run: Run) -> Iterator[str]:
-    """A stop that the job rides out is never recorded as one that lasted."""
-    for made in run.decisions if not run.history.of(Disturbed) else ():
-        if isinstance(made.record, records.Lasted) and not causes(run, made.at_s):
-            for number in made.record.incidents:
-                if not long_pauses(run, run.judgements[number - 1]):
-                    yield f"incident {number} pages an operator, though the job rode it out"
-
-
 def _at_issue(run: Run, judged: list[Judgement], at_s: float) -> Iterator[Injected]:
     """The causes since the last plan, and older ones that last on these verdicts' replicas."""
     planned_s = max((made.at_s for made, _ in run.plans if made.at_s < at_s), default=-math.inf)
@@ -234,10 +222,10 @@ def no_sound_host_is_convicted(run: Run) -> Iterator[str]:
 
 
 def _is_broken(hit: Injected, at_s: float) -> bool:
-    """A fatal record or a wrong result stands for good. A test fails only while a fault lasts."""
+    """A fatal record stands for good. A test can fail only while its fault lasts."""
     is_its_own = hit.fault.kind in BREAKS and not isinstance(hit.fault, faults.SwitchDown)
     lasts = is_its_own and at_s < hit.until_s + DIAGNOSIS_S
-    return lasts or isinstance(hit.fault, faults.GpuFatal | faults.WrongNumbers)
+    return lasts or isinstance(hit.fault, faults.GpuFatal)
 
 
 def long_pauses(run: Run, judged: Judgement) -> list[Pause]:
@@ -290,7 +278,7 @@ def cites(run: Run, judged: Judgement) -> list[str]:
 
 def explains(run: Run, judged: Judgement) -> dict[str, list[str]]:
     """For each root, the faults whose symptoms it is offered for."""
-    real = grounds(run, judged)
+    real = causes(run, judged.at_s)
     explained: dict[str, list[str]] = {}
     for finding in judged.verdict.findings:
         waits = any(link.kind == "waits" for link in finding.chain)
@@ -313,19 +301,21 @@ def _events(judged: Judgement) -> list[Event]:
 
 def _too_early(run: Run, judged: Judgement, finding: Finding) -> list[Event]:
     """The symptoms that a finding explains, and that were logged before its roots failed."""
-    own = [hit for hit in grounds(run, judged) if not set(hit.targets).isdisjoint(finding.hosts)]
+    own = [
+        hit for hit in causes(run, judged.at_s) if not set(hit.targets).isdisjoint(finding.hosts)
+    ]
     if not own:
         return []
-
-    def latest_s(event: Event) -> float:
-        times_s = run.noticed_s.get((event.host, event.rank, event.epoch), ())
-        return max((at_s for at_s in times_s if at_s <= judged.at_s), default=math.inf)
-
+    latest_s: dict[tuple[str, int, int], float] = {}
+    for noticed in run.history.of(Noticed):
+        if (at_s := noticed.at_s - run.zero_s) <= judged.at_s:
+            latest_s[noticed.host, noticed.rank, noticed.epoch] = at_s
     explained = set(finding.explains)
     return [
         event
         for event in _events(judged)
-        if event.id in explained and latest_s(event) < own[0].at_s
+        if event.id in explained
+        and latest_s.get((event.host, event.rank, event.epoch), math.inf) < own[0].at_s
     ]
 
 

@@ -84,7 +84,6 @@ class ScenarioDraft:
         self.racks = scenario.racks
         self.topology = Topology(self.job)
         self.step_s = self.job.timing.step_s
-        self.passes = scenario.timing.passes
         self.limit_s = self.job.timing.stall_limit_s
         self.timeout_s = self.job.timing.collective_timeout_s
         self.longest_pass_s = longest_pass_s(scenario)

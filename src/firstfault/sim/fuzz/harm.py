@@ -20,7 +20,6 @@ from firstfault.sim.checker.laggards import laggards
 from firstfault.sim.checker.run import Decision, Run, Step
 from firstfault.sim.checker.stops import stopped_until_s, stops_its_hosts
 from firstfault.sim.checker.verdicts import ORDER_S, blocked_starts
-from firstfault.sim.faults import Maintenance
 from firstfault.sim.fuzz.twin import held_up_s, twin_of
 from firstfault.sim.rank.process import CHECKPOINT_STEPS
 from firstfault.sim.rank.workload import Workload
@@ -39,8 +38,6 @@ def harm_done(run: Run) -> Iterator[str]:
     incidents = sum(len(hit.targets) for hit in run.faults.values() if stops_its_hosts(run, hit))
     incidents += sum(paused.pause.replica is not None for paused in run.pauses)
     incidents += sum(map(len, laggards(run, run.end_s).values()))
-    moved = (hit for hit in run.faults.values() if isinstance(hit.fault, Maintenance))
-    incidents += sum(len(hit.targets) for hit in moved)
     if not incidents:
         yield from _differences(run, twin)
         return

@@ -8,18 +8,13 @@ from firstfault.job.spec import MAX_STALL_LIMIT_S
 from firstfault.sim.bench.job import REAL_TIMING
 from firstfault.sim.checker.holds import ALIKE_TO_HOLD, most_alike
 from firstfault.sim.checker.pool import RETURN_S
-from firstfault.sim.fuzz import kinds, links, numbers, pace
+from firstfault.sim.fuzz import kinds, pace
 from firstfault.sim.fuzz.draft import BRIEF_JOB, UNCHANGED_SHARE, ScenarioDraft, small
 from firstfault.sim.fuzz.pace import Tables
-from firstfault.sim.rank.process import CHECKPOINT_STEPS
 
 OVERLAPPING = "two or three at once"
 EARLY = "before the first step"
 CLASSES = (*kinds.LASTING, OVERLAPPING, EARLY)
-
-FOR_A_VERDICT = "prepared for a verdict"
-PREPARED_FOR = ("a move alone", "a move among faults", "a move among faults", FOR_A_VERDICT)
-OPERATIONS = ("growth", "shrinking", "rollout", "rollback", "several")
 
 HARMLESS_S = 600.0  # so 144 seeds are 24 hours
 DISTURBANCES = 7  # in each of them, so 1,008 in all
@@ -154,16 +149,6 @@ def _everything(rng: random.Random, seed: int) -> tuple[str, ScenarioDraft]:
     return "everything", draft
 
 
-def _numbers(rng: random.Random, seed: int) -> tuple[str, ScenarioDraft]:
-    """Wrong numbers and bad batches among a few other faults, in a job that has twins."""
-    while not numbers.fits(draft := _everything(rng, seed)[1]):
-        pass
-    numbers.add_wrong_numbers(draft)
-    _allow_time(draft)
-    draft.tables["duration_s"] += numbers.until_patrol_s(draft)
-    return "numbers", draft
-
-
 def _hidden(rng: random.Random, seed: int) -> tuple[str, ScenarioDraft]:
     """A broken host passes its tests, and a second fault makes the job reach for it again."""
     while (draft := small(rng, may_tie=False)).timeout_s > draft.limit_s:
@@ -185,58 +170,6 @@ def _hidden(rng: random.Random, seed: int) -> tuple[str, ScenarioDraft]:
     return "hidden", draft
 
 
-def _maintenance(rng: random.Random, seed: int) -> tuple[str, ScenarioDraft]:
-    """A successor is prepared, and any fault may hit either side, or a coordinator, meanwhile."""
-    label = PREPARED_FOR[seed % len(PREPARED_FOR)]
-    while not (draft := small(rng)).job.elastic or draft.job.dp == 1:
-        pass
-    hosts, move_s = len(draft.job.hosts), draft.job.timing.resync_s + 3 * draft.step_s
-    target = rng.choice((draft.host(), draft.host(), "rack0"))
-    work: Tables = {"kind": "maintenance", "target": [target]}
-    if rng.random() < 0.5:
-        work["for_s"] = draft.seconds(0.05, 2 * move_s)
-    first = kinds.Lasting(work, list(draft.racks.get(target, [target])), [])
-    if label == FOR_A_VERDICT:
-        first = kinds.lasting(draft, ("host_crash", "host_freeze", "nic_down", "gpu_hang"))
-        first.fault.update(
-            {"for_s": draft.seconds(1, 2 * draft.limit_s)} if "for_s" in work else {}
-        )
-        move_s += draft.limit_s
-    name, lost = draft.add(first.fault, {"at_s": draft.seconds(0, 3 * draft.step_s)}), 0
-    for _ in range(0 if label == PREPARED_FOR[0] else rng.randint(1, 2)):
-        fault, costs = _any_fault(draft, first)
-        when: Tables = {"on": "injected", "of": name, "delay_s": draft.seconds(0, move_s)}
-        if fault["kind"] == "stale_rejoin" or rng.random() < 0.25:
-            when = {"on": "plan", "of": name, "delay_s": rng.choice((0, draft.seconds(0, 1)))}
-        draft.add(fault, when)
-        lost += costs
-    draft.tables["job"]["spares"] = rng.choice((max(len(first.hosts), hosts // 2), hosts))
-    arrival = {"at_s": draft.seconds(0, 3 * move_s), "count": 2 * lost + 1}
-    draft.tables["job"]["spare_arrivals"] = [arrival]
-    draft.tables |= {"policy": {"max_full_restarts": 20}}
-    draft.tables["operator_resumes"] = most_alike(draft.faults()) >= ALIKE_TO_HOLD
-    draft.tables["expect"]["final_replicas"] = draft.job.dp
-    _allow_time(draft)
-    draft.tables["duration_s"] += round(move_s * len(first.hosts))
-    return label, draft
-
-
-def _links(rng: random.Random, seed: int) -> tuple[str, ScenarioDraft]:
-    """A slow link or a dead switch among decoys, and sometimes with another fault."""
-    label, draft = links.draw(rng, seed)
-    for _ in range(rng.choice((0, 1, 2))):
-        draft.add(kinds.decoy(draft, draft.host()), {"at_s": draft.seconds(0, 12 * draft.step_s)})
-    if label == links.MIXED:
-        for _ in range(rng.randint(1, 2)):
-            lasting = kinds.lasting(draft, list(kinds.ON_ONE_HOST)).fault
-            fault = rng.choice((lasting, lasting, kinds.coordinator_trouble(draft, False)))
-            draft.add(fault, {"at_s": draft.seconds(0, 15 * draft.step_s)})
-    watched_s = draft.tables["duration_s"]
-    _allow_time(draft)
-    draft.tables["duration_s"] = max(watched_s, draft.tables["duration_s"])
-    return label, draft
-
-
 def _any_moment(draft: ScenarioDraft, fault: Tables, of: str) -> Tables:
     rng, of_hosts = draft.rng, not fault["kind"].startswith("coord_")
     earlier = next(each for each in draft.tables["fault"] if each["id"] == of)
@@ -249,44 +182,6 @@ def _any_moment(draft: ScenarioDraft, fault: Tables, of: str) -> Tables:
     if of_hosts and rng.random() < 0.15:
         when["step_phase"] = rng.choice(PHASES)
     return when
-
-
-def _operations(rng: random.Random, seed: int) -> tuple[str, ScenarioDraft]:
-    """An operator's requests, and any fault while they are carried out."""
-    label = OPERATIONS[seed % len(OPERATIONS)]
-    while not (draft := small(rng)).job.elastic or draft.job.dp == 1:
-        pass
-    job, tied = draft.job, draft.topology.tied
-    move_s = job.timing.resync_s + 8 * draft.round_s
-    requests: dict[str, Tables] = {
-        "growth": {"kind": "resize", "replicas": job.dp + tied * rng.randint(1, 2)},
-        "shrinking": {"kind": "resize", "replicas": max(job.dp - tied * rng.randint(1, 2), tied)},
-        "rollout": {"kind": "rollout"} | rng.choice(({}, {"for_s": draft.seconds(0, 3 * move_s)})),
-        "rollback": {"kind": "rollback", "step": CHECKPOINT_STEPS},
-    }
-    asked = rng.sample(list(requests), 3) if label == "several" else [label]
-    step = CHECKPOINT_STEPS * ("rollback" in asked) + rng.randint(2, 12)
-    first, lost = draft.add(requests[asked[0]], {"after_step": step}), 0
-
-    def meanwhile() -> Tables:
-        on, within_s = rng.choice((("injected", 2 * move_s), ("plan", 1), ("plan", move_s)))
-        return {"on": on, "of": first, "delay_s": draft.seconds(0, within_s)}
-
-    for each in asked[1:]:
-        draft.add(requests[each], meanwhile())
-    for _ in range(rng.randint(0, 2)):
-        fault, costs = _any_fault(draft, kinds.Lasting({}, [], []))
-        draft.add(fault, meanwhile())
-        lost += costs
-    added = len(job.with_replicas(job.dp + 2 * tied).hosts) - len(job.hosts)
-    draft.tables["job"]["spares"] = added if "growth" in asked else rng.choice((0, added, added))
-    arrival = {"at_s": draft.seconds(0, step * draft.round_s + 3 * move_s), "count": 2 * lost + 1}
-    draft.tables["job"]["spare_arrivals"] = [arrival]
-    draft.tables |= {"policy": {"max_full_restarts": 20}}
-    draft.tables["operator_resumes"] = most_alike(draft.faults()) >= ALIKE_TO_HOLD
-    _allow_time(draft)
-    draft.tables["duration_s"] += round(step * draft.round_s + 2 * move_s * (job.dp + 2 * tied))
-    return label, draft
 
 
 def _any_fault(draft: ScenarioDraft, first: kinds.Lasting) -> tuple[Tables, int]:
@@ -366,24 +261,6 @@ def _outage(rng: random.Random, seed: int) -> tuple[str, ScenarioDraft]:
     return "outage", draft
 
 
-def _blackout(rng: random.Random, seed: int) -> tuple[str, ScenarioDraft]:
-    """The whole network is down, and its ports or racks come back one by one. Nobody is swapped."""
-    draft = small(rng, least_timeout_s=OUTAGE_TIMEOUT_S)
-    timing, at_s = draft.job.timing, draft.seconds(0, 12 * draft.step_s)
-    longest_s = min(kinds.LONGEST_OUTAGE_S, draft.rides_out_s(draft.timeout_s))
-    spread_s = draft.seconds(0, min(longest_s, draft.limit_s) / 2)
-    first_s = draft.seconds(0, min(longest_s - spread_s, 1.5 * draft.limit_s))
-    ports = [("nic_down", host) for host in (*draft.job.hosts, *draft.job.spares)]
-    racks = [("switch_down", name) for name in draft.racks if name.startswith("rack")]
-    for kind, target in rng.choice((ports, ports, racks)):
-        for_s = draft.seconds(first_s + 0.01, first_s + spread_s)
-        draft.add({"kind": kind, "target": [target], "for_s": for_s}, {"at_s": at_s})
-    draft.tables["expect"] = {"plans": [0, 0], "final_replicas": draft.job.dp}
-    recovery_s = RETURN_S + timing.resync_s + 8 * draft.round_s + draft.pauses_s
-    draft.tables["duration_s"] = float(round(at_s + first_s + spread_s + recovery_s))
-    return "blackout", draft
-
-
 def _allow_time(draft: ScenarioDraft) -> None:
     """Enough for each fault to end, be found and be recovered from, one after another."""
     timing, faults = draft.job.timing, draft.tables["fault"]
@@ -397,13 +274,8 @@ MODES: dict[str, Callable[[random.Random, int], tuple[str, ScenarioDraft]]] = {
     "attribution": _attribution,
     "everything": _everything,
     "hidden": _hidden,
-    "numbers": _numbers,
     "storage": _storage,
-    "maintenance": _maintenance,
-    "operations": _operations,
-    "links": _links,
     "outage": _outage,
-    "blackout": _blackout,
     "harmless": _harmless,
     "healthy": _healthy,
     "brief": _brief,

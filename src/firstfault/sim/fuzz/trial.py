@@ -6,16 +6,13 @@ from collections.abc import Callable, Iterator
 from msgspec import Struct
 
 from firstfault.config.loading import validate
-from firstfault.rank.numbers.review import PATROL_STEPS
 from firstfault.sim.checker import violations
 from firstfault.sim.checker.deadline import delays_s, late_verdicts
 from firstfault.sim.checker.expectations import expectations_hold
-from firstfault.sim.checker.origins import late_origins
 from firstfault.sim.checker.run import Run
 from firstfault.sim.checker.swaps import swaps_come_in_time
 from firstfault.sim.checker.verdicts import BLOCKS, KILLS, causes, convictions
-from firstfault.sim.faults import WrongNumbers
-from firstfault.sim.fuzz import baselines, links, modes
+from firstfault.sim.fuzz import baselines, modes
 from firstfault.sim.fuzz.harm import harm_done
 from firstfault.sim.fuzz.pace import Tables
 from firstfault.sim.scenario import Scenario
@@ -59,17 +56,13 @@ def score(mode: str, label: str, tables: Tables) -> TrialResult:
     found = [text for text in violations(run) if not text.startswith(("triggers:", "traffic:"))]
     if mode != "brief" and not _training(world):
         found.append("liveness: the job is not training at the end")
-    # The first's twin would take minutes more. The second's would train on wrong numbers.
-    # The third's would refuse every request.
-    if mode not in ("brief", "numbers", "operations"):
+    if mode != "brief":  # its twin would take minutes more
         found += [f"harm: {text}" for text in harm_done(run)]
-    if mode == "operations":
-        found += [f"liveness: the {each.verb} is not over" for each in run.state.operations.open]
     found += [f"swap: {text}" for text in swaps_come_in_time(run)]
     real = causes(run, math.inf)
     began_s = real[0].at_s if real else 0.0
     verdict_s = next((each.at_s for each in run.judgements if each.at_s >= began_s), None)
-    late = [*late_verdicts(run), *late_origins(run)]
+    late = list(late_verdicts(run))
     found += [f"deadline: {text}" for text in late]
     drawn = (hit for hit in real if isinstance(hit.fault, KILLS | BLOCKS))
     faulty = {host for hit in drawn for host in hit.targets}
@@ -152,10 +145,8 @@ def _settled(world: VirtualWorld) -> bool:
     if (
         world.injector.wake_at < math.inf
         or world.scheduler.now_s <= world.last_act_s
-        or state.replicas.unproven - state.replicas.retired
+        or state.replicas.unproven
         or state.held()
-        or state.operations.open
-        or state.successors.open
         or _is_diagnosing(world)
     ):
         return False
@@ -165,20 +156,6 @@ def _settled(world: VirtualWorld) -> bool:
         return False  # a replica that has joined contributes only from its next step
     calm_s = timing.stall_limit_s + world.scenario.timing.step_s
     return observer.disturbed_s < observer.resumed_s < observer.stepped_s - calm_s
-
-
-def _patrolled(world: VirtualWorld) -> bool:
-    """The same, once a patrol has passed or no host that computes wrongly has a place."""
-    lasting = (each for h in world.state.places for each, _ in world.physics.lasting(h))
-    is_rid = all(each.once for each in lasting if isinstance(each, WrongNumbers))
-    return _settled(world) and (is_rid or world.observer.step > PATROL_STEPS + IDLE_STEPS)
-
-
-def _links_have_settled(world: VirtualWorld) -> bool:
-    """A slow link stops nothing, so only time can show that it will get no verdict."""
-    observer, pauses_s = world.observer, sum(pause.for_s for pause in world.scenario.pauses)
-    due_s = links.NAMED_S + links.NAMED_STEPS * (world.scenario.timing.step_s + pauses_s)
-    return world.scheduler.now_s > observer.disturbed_s + due_s and _settled(world)
 
 
 def _is_diagnosing(world: VirtualWorld) -> bool:
@@ -199,10 +176,6 @@ _ENDINGS: dict[str, Callable[[VirtualWorld], bool]] = {
     "attribution": _settled,
     "everything": _settled,
     "hidden": _settled,
-    "numbers": _patrolled,
     "storage": _settled,
-    "links": _links_have_settled,
-    "maintenance": _settled,
-    "operations": _settled,
     "brief": _judged,
 }

@@ -21,7 +21,7 @@ from firstfault.evidence.positions import Op
 from firstfault.job import channels
 from firstfault.records import Ruling
 from firstfault.sim.checker.run import Judgement, Run
-from firstfault.sim.checker.verdicts import grounds
+from firstfault.sim.checker.verdicts import causes
 from firstfault.sim.history import History
 from firstfault.sim.oracle.trace import Trace, Truth, Truths
 from firstfault.sim.scenario import Scenario
@@ -68,7 +68,7 @@ def _cause_after_symptom(
 ) -> Iterator[str]:
     if finding.outcome != "attributed":
         return
-    onsets = [trace.onsets[hit.fault.id] for hit in grounds(run, judged)]
+    onsets = [trace.onsets[hit.fault.id] for hit in causes(run, judged.at_s)]
     pasts = [
         trace.past(onset.processes[host], onset.position)
         for onset in onsets

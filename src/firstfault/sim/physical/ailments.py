@@ -33,7 +33,7 @@ def afflict(rank: Rank, act: Act, next_step: int, now: Now) -> list[Effect]:
         case "rank_heal", "wrong_numbers":
             rank.miscalculate(None)
         case "rank_fault", "bad_batch" if isinstance(act.fault, faults.BadBatch):
-            rank.spoil_batch(act.batch, act.fault.size)
+            rank.read_bad_batch_at(next_step, act.fault.size)
         case "rank_fault", "raise":
             return rank.raise_at(next_step, now)
         case "rank_fault", "storage_stall":

@@ -6,7 +6,6 @@ other host passes. A result tells only what a real test could: never which fault
 
 from firstfault.job.diagnosis import Test, TestKind, TestResult
 from firstfault.sim import faults
-from firstfault.sim.physical.links import LINE_BYTES_PER_S
 from firstfault.sim.physical.physics import Physics
 
 TEST_S = 0.2
@@ -19,13 +18,11 @@ BREAKS: dict[str, TestKind] = {
     "collective_mismatch": "local",
     "nic_down": "peer",
     "switch_down": "peer",
-    "slow_link": "speed",
 }
 _DETAILS: dict[TestKind, str] = {
     "compute": "a GPU did not give the right product in time",
     "local": "a sum within the host did not end",
     "peer": "the transfer failed",
-    "speed": "the transfer failed",
 }
 
 
@@ -34,7 +31,7 @@ def result_of(test: Test, host: str, physics: Physics) -> TestResult:
         return TestResult(test, "skipped", "agent.diagnosis names no command")
     ends = {host, test.peer} - {""}
     fails = any(
-        BREAKS.get(fault.kind) == ("peer" if test.peer else test.kind)
+        BREAKS.get(fault.kind) == test.kind
         or (isinstance(fault, faults.PathBlackhole) and {host, test.peer} <= set(targets))
         for end in ends
         for fault, targets in physics.lasting(end)
@@ -42,5 +39,4 @@ def result_of(test: Test, host: str, physics: Physics) -> TestResult:
     )
     if fails or not all(map(physics.kernel_runs, ends)):
         return TestResult(test, "failed", _DETAILS[test.kind])
-    factor = physics.links.factor(ends, in_a_diagnosis=bool(test.diagnosis))
-    return TestResult(test, "passed", "", LINE_BYTES_PER_S / factor if test.peer else 0.0)
+    return TestResult(test, "passed")

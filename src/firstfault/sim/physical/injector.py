@@ -17,18 +17,9 @@ from msgspec import Struct
 from firstfault.attribution.verdict import Verdict
 from firstfault.evidence.batch import Batch
 from firstfault.job.topology import Topology
-from firstfault.job.view import View
 from firstfault.records import Plan, Record, Ruling, plan_of
 from firstfault.sim import targets
-from firstfault.sim.faults import (
-    BadBatch,
-    CoordPartition,
-    Fault,
-    Moment,
-    ReporterCrash,
-    Trigger,
-    is_job_wide,
-)
+from firstfault.sim.faults import CoordPartition, Fault, Moment, ReporterCrash, Trigger, is_job_wide
 from firstfault.sim.scenario import Scenario
 
 AGENT_RESTART_S = 1.0  # how soon a crashed agent is back, if the scenario does not say
@@ -45,9 +36,6 @@ class Stage(Protocol):
     def live_coordinators(self) -> Sequence[str]:
         """In the order in which they would propose."""
 
-    def next_step(self) -> tuple[int, View]:
-        """One that no rank has begun, and the latest view."""
-
 
 class Change(Struct, frozen=True, tag=True):
     """A turn in one fault's life. "arm" holds it until a target reaches its step phase."""
@@ -57,7 +45,6 @@ class Change(Struct, frozen=True, tag=True):
     targets: tuple[str, ...]
     sides: tuple[tuple[str, ...], ...] = ()
     epoch: int = 0  # in which the fault began
-    batch: int = -1  # that is bad: its step times the replicas, plus its replica
 
 
 class Arrival(Struct, frozen=True, tag=True):
@@ -148,13 +135,10 @@ class Injector:
     def plan(self, plan: Plan, now_s: float) -> None:
         self._epoch = plan.epoch
         self._away.update(plan.replicas)
-        self._topology.set_replicas(max(plan.size, self._topology.job.dp))
-        self._holders += self._topology.job.hosts[len(self._holders) :]
         for place, host in plan.moves.items():
             self._holders[place] = host
         for name, fired in self.fired.items():
             hit = plan.trigger != "refill" and not fired.replicas.isdisjoint(plan.replicas)
-            hit |= self.scenario.fault(name).kind == ("rollback" if plan.rollback else plan.trigger)
             if fired.plan is None and (fired.incident in plan.incidents or hit):
                 fired.plan = plan
                 self._moments["plan", name] = now_s
@@ -286,7 +270,7 @@ class Injector:
             at_s = self._moments["injected", fault.id] = self._reached.get(fault.id, now_s)
             served = self._replicas_of(change.targets)
             self.fired[fault.id] = Course(change.targets, at_s, self._epoch, served)
-        return Change(fault.id, stage, change.targets, change.sides, self._epoch, change.batch)
+        return Change(fault.id, stage, change.targets, change.sides, self._epoch)
 
     def _replicas_of(self, hosts: Sequence[str]) -> frozenset[int]:
         wanted = set(hosts)
@@ -301,12 +285,6 @@ class Injector:
             return Change(fault.id, "begin", sum(sides, ()), sides)
         roles = [word for word in fault.target if targets.names_coordinators(word, fault)]
         hosts = [host for word in fault.target if word not in roles for host in self._hosts(word)]
-        if isinstance(fault, BadBatch):
-            (step, view), job = self._stage.next_step(), self._topology.job
-            members = view.members(job) or [0]
-            return Change(
-                fault.id, "begin", tuple(hosts), batch=step * job.dp + members[step % len(members)]
-            )
         chosen = dict.fromkeys([*hosts, *self._coordinators([roles])[0]])
         return Change(fault.id, "begin", tuple(name for name in chosen if name))
 

@@ -9,12 +9,10 @@ from collections.abc import Iterator
 from typing import Literal, TypeVar
 
 from msgspec import Struct
-from msgspec.structs import replace
 
 from firstfault.sim import faults
 from firstfault.sim.faults import Fault
 from firstfault.sim.physical.injector import Change
-from firstfault.sim.physical.links import Links
 from firstfault.sim.scenario import Scenario
 
 Deed = Literal[
@@ -58,7 +56,6 @@ class Act(Struct, frozen=True):
     what: str = ""
     gpu: int = 0  # the rank's position on its host, or EVERY_GPU
     after_s: float = 0.0
-    batch: int = -1  # as in a `Change`
 
 
 def _hold(fault: Fault) -> tuple[tuple[Deed, str], tuple[Deed, str]] | None:
@@ -111,6 +108,8 @@ def _onset(fault: Fault, host: str) -> Iterator[Act]:
             yield Act(host, "rank_fault", fault, "raise", EVERY_GPU)
         case faults.WrongNumbers(once=True):
             yield Act(host, "rank_fault", fault, "wrong_numbers", fault.gpu)
+        case faults.BadBatch():
+            yield Act(host, "rank_fault", fault, "bad_batch", EVERY_GPU)
         case faults.StaleRejoin():
             yield Act(host, "rejoin", fault)
         case _ if ailment := _ailment(fault):
@@ -123,10 +122,8 @@ class Physics:
         self._offsets_ms = scenario.offsets_ms()
         self._applied: set[tuple[str, str]] = set()
         self._active: dict[str, list[tuple[Fault, Change]]] = {}  # by target
-        self._bad_batches: list[Act] = []  # for good, and on any host
         # Targets whose training network some fault affects, so that most messages skip the rules.
         self.cut: set[str] = set()
-        self.links = Links(scenario)
 
     def apply(self, change: Change) -> list[Act]:
         """Applying a change twice does nothing."""
@@ -134,12 +131,6 @@ class Physics:
             return []
         self._applied.add((change.fault, change.stage))
         fault = self._scenario.fault(change.fault)
-        if isinstance(fault, faults.BadBatch):
-            act = Act("", "rank_fault", fault, "bad_batch", EVERY_GPU, batch=change.batch)
-            self._bad_batches += [act] * (is_new := change.stage == "begin")
-            return [replace(act, on=host) for host in change.targets if is_new]
-        if isinstance(fault, faults.SlowLink):
-            self.links.apply(fault, change.targets if change.stage == "begin" else ())
         acts: list[Act] = []
         for name in change.targets:
             if change.stage == "begin":
@@ -155,7 +146,7 @@ class Physics:
 
     def standing(self, host: str, gpu: int) -> list[Act]:
         """What a rank suffers if it is started on this GPU now."""
-        return [replace(act, on=host) for act in self._bad_batches] + [
+        return [
             Act(host, "rank_fault", fault, ailment[0], gpu)
             for fault, _ in self._active.get(host, ())
             if (ailment := _ailment(fault)) and ailment[1] in (gpu, EVERY_GPU)
@@ -169,7 +160,7 @@ class Physics:
         """Whether the network carries a packet. Ranks of one host do not use it."""
         if source == destination or (source not in self.cut and destination not in self.cut):
             return True
-        if self._isolated(source, destination) or self._isolated(destination, source):
+        if self._isolated(source) or self._isolated(destination):
             return False
         return not any(
             destination in change.targets and (not fault.one_way or source == change.targets[0])
@@ -217,15 +208,8 @@ class Physics:
     def _on(self, name: str, kind: type[_F]) -> Iterator[_F]:
         return (fault for fault, _ in self._active.get(name, ()) if isinstance(fault, kind))
 
-    def _isolated(self, host: str, other: str = "") -> bool:
-        """The racks of a pod whose switch is down still reach themselves."""
-        downs, scenario = list(self._on(host, faults.SwitchDown)), self._scenario
-        if not downs or self.port_down(host):
-            return self.port_down(host)
-        if scenario.fabric.leaf(host) != scenario.fabric.leaf(other):
-            return True
-        words = (word for fault in downs for word in fault.target if not word.startswith("pod"))
-        return any(host in scenario.racks.get(word, [host]) for word in words)
+    def _isolated(self, host: str) -> bool:
+        return self.port_down(host) or any(self._on(host, faults.SwitchDown))
 
     def _held_by_another(self, fault: Fault, name: str) -> bool:
         return any(_hold(other) == _hold(fault) for other, _ in self._active.get(name, ()))

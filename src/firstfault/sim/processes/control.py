@@ -32,7 +32,6 @@ class Cue(_Message, frozen=True):
     rank: int = 0
     step: int = 0
     name: str = ""  # the donor of a "resync", or the fault that was "reached"
-    members: int = 0  # how many replicas took a "step"
 
 
 # Between the director and a share.
@@ -119,7 +118,6 @@ class Afflict(_Message, frozen=True):
     do: Literal["rank_fault", "rank_heal"]
     what: str
     next_step: int
-    batch: int
 
 
 class RankEnded(_Message, frozen=True):

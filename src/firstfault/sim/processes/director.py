@@ -15,12 +15,10 @@ from firstfault import records
 from firstfault.config.cluster import Config
 from firstfault.coordinator.api.tokens import strongest_token
 from firstfault.job.topology import Topology
-from firstfault.job.view import View
 from firstfault.recovery.state import JobState
 from firstfault.sim import faults
 from firstfault.sim import history as seen
-from firstfault.sim.physical.injector import CALM_STEPS, Arrival, Change, Injector
-from firstfault.sim.physical.operator import REASON, REPEAT_S, Errand, Operator
+from firstfault.sim.physical.injector import Arrival, Change, Injector
 from firstfault.sim.processes import control
 from firstfault.sim.rank.workload import MAX_UNEVEN_FACTOR
 from firstfault.sim.scenario import Scenario
@@ -28,7 +26,6 @@ from firstfault.wire import tls
 
 START_LIMIT_S = 300.0  # for coordinators to answer, and again for the first step
 END_LIMIT_S = 300.0  # for a share to drain or to finish; a machine may be gone for good
-OVERTIME_S = 30.0  # past `duration_s`, for a slow machine to get to what the scenario expects
 LONG_POLL_S = 5.0
 ASK_S = 3.0
 RETRY_S = 0.05
@@ -48,14 +45,11 @@ class Director:
         self._scenario, self._config, self._record = scenario, config, record
         self._topology = Topology(scenario.spec())
         self._injector = Injector(scenario, self)
-        self._state, self._operator = JobState(), Operator(scenario)
-        self._has_errands = asyncio.Event()
+        self._state = JobState()
         self._answered: set[str] = set()
         self._donors: dict[int, str] = {}  # by place
         self._step = (0, 0)
         self._stepped_at_s = -math.inf
-        self._plans = 0
-        self._whole_steps = 0  # in a row with the expected replicas, since the last plan
         self._done: dict[str, set[int]] = {"drain": set(), "finish": set()}
         self._timer: asyncio.TimerHandle | None = None
         self._over = self._will_fire = False
@@ -68,7 +62,6 @@ class Director:
             headers["Authorization"] = f"Bearer {strongest_token(credentials)}"
         async with httpx.AsyncClient(verify=trusted, headers=headers, trust_env=False) as client:
             follows = [asyncio.create_task(self._follow(client, n)) for n in self._config.names]
-            follows.append(asyncio.create_task(self._operate(client)))
             try:
                 await self._play(client, machines, duration_s)
             finally:
@@ -98,24 +91,11 @@ class Director:
             await self._until(
                 lambda: time.monotonic() >= self._injector.end_s(duration_s), math.inf
             )
-            if not self._is_played_out(steps=1):
-                await self._until(lambda: self._is_played_out(CALM_STEPS), OVERTIME_S)
         self._fire()
         self._over, self._failure = True, ""
         await self._enter("drain")
         await self._ask_for_stages(client)
         await self._enter("finish")
-
-    def _is_played_out(self, steps: int) -> bool:
-        """A run that ended any sooner would fail, and perhaps only by the machine's speed."""
-        expect, fired = self._scenario.expect, self._injector.fired
-        for fault in self._scenario.faults:
-            must_end = fault.until and fault.for_s is None
-            if fault.id not in fired or (must_end and fired[fault.id].ended_s is None):
-                return False
-        if expect.plans and self._plans < expect.plans[0]:
-            return False
-        return not expect.final_replicas or self._whole_steps >= steps
 
     async def _enter(self, phase: Literal["drain", "finish"]) -> None:
         self._direct(control.Phase(phase))
@@ -153,8 +133,6 @@ class Director:
             case "step":
                 if (cue.epoch, cue.step) > self._step:
                     self._step, self._stepped_at_s = (cue.epoch, cue.step), cue.at_s
-                    is_whole = cue.members == self._scenario.expect.final_replicas
-                    self._whole_steps = self._whole_steps + 1 if is_whole else 0
                 if injector.origin_s is None:
                     self._direct(control.Phase("training"))
                 injector.stepped(cue.step, cue.at_s)
@@ -203,49 +181,24 @@ class Director:
     def _announce(self, body: Change | Arrival) -> None:
         now_s = time.monotonic()
         self._direct(body)
-        if isinstance(body, Change) and self._operator.hear(body):
-            self._has_errands.set()
         match body:
             case Change(stage="begin"):
                 self._record(seen.Fired(now_s, body.fault, body.targets))
             case Change(stage="end"):
                 self._record(seen.Lifted(now_s, body.fault))
 
-    def next_step(self) -> tuple[int, View]:
-        """Unless the step under way has long to go, the next may begin before ranks hear of it."""
-        in_time = time.monotonic() + NEWS_S < self._stepped_at_s + self._scenario.timing.step_s
-        return self._latest_step() + (1 if in_time else 2), self._state.view
-
-    def _latest_step(self) -> int:
+    def _direct(self, body: control.Phase | Change | Arrival) -> None:
         view, (lineage, step) = self._state.view, self._step
         if view.lineage > lineage:  # a full restart has gone back, and taken no step yet
-            return view.first_step
-        return step
-
-    def _direct(self, body: control.Phase | Change | Arrival) -> None:
-        (next_step, view), step, now_s = self.next_step(), self._latest_step(), time.monotonic()
+            step = view.restore.step if view.restore else 0
+        # Unless the step under way has long to go, the next may begin before ranks hear of this.
+        now_s = time.monotonic()
+        in_time = now_s + NEWS_S < self._stepped_at_s + self._scenario.timing.step_s
+        next_step = step + (1 if in_time else 2)
         directive = control.Directive(len(self.script), now_s, body, next_step, step, view)
         self.script.append(directive)
         for send in list(self.shares.values()):
             send(directive)
-
-    async def _operate(self, client: httpx.AsyncClient) -> None:
-        while await self._has_errands.wait():
-            self._has_errands.clear()
-            while errands := self._operator.due(self._state.requests):
-                await asyncio.gather(*(self._ask(client, errand) for errand in errands))
-                await asyncio.sleep(REPEAT_S)
-
-    async def _ask(self, client: httpx.AsyncClient, errand: Errand) -> None:
-        action = {"request_id": errand.request_id, "reason": REASON, **errand.fields}
-        for name in self.live_coordinators():
-            with contextlib.suppress(httpx.HTTPError, ssl.SSLError):
-                url = self._url(name, f"actions/{errand.verb}")
-                reply = await client.post(url, json=action | {"actor": "operator"}, timeout=ASK_S)
-                if reply.status_code == httpx.codes.CONFLICT:
-                    self._operator.refused(errand)
-                if not reply.is_server_error:
-                    return
 
     async def _follow(self, client: httpx.AsyncClient, name: str) -> None:
         """After any break it reads from the start again, to see a coordinator change its story."""
@@ -274,7 +227,5 @@ class Director:
         entry = records.decode(value)
         with contextlib.suppress(ValueError):  # the checker will say what is wrong with it
             self._state.apply(entry)
-        if records.plan_of(entry.record):
-            self._plans, self._whole_steps = self._plans + 1, 0
         self._injector.chosen(entry.record, now_s)
         self._fire()

@@ -118,9 +118,7 @@ class Kernel:
                 for rank in host.ranks.values():
                     if rank.assignment and act.gpu in (rank.assignment.local_rank, EVERY_GPU):
                         rank.pipe.send(
-                            control.Afflict(
-                                rank.number, act.fault.id, act.do, act.what, next_step, act.batch
-                            )
+                            control.Afflict(rank.number, act.fault.id, act.do, act.what, next_step)
                         )
             case "rejoin":
                 self._haunt(host, act, directive)
@@ -145,7 +143,7 @@ class Kernel:
         """Only ranks that a plan has replaced can be stale."""
         view, replica = directive.view, Topology(self._setting.job).replica
         assignments = [
-            s for s in host.first_assignments if view.has_ended(replica(s.rank), s.generation)
+            s for s in host.first_assignments if s.generation < view.generation(replica(s.rank))
         ]
         if assignments:
             life = Life(

@@ -74,7 +74,7 @@ class _Pack:
                     tenant.signal(message.signal)
             case control.Afflict() if message.number in self._ranks:
                 fault = self._setting.scenario.fault(message.fault)
-                act = Act("", message.do, fault, message.what, batch=message.batch)
+                act = Act("", message.do, fault, message.what)
                 self._ranks[message.number].suffer(act, message.next_step)
             case control.RankEnded() if message.number in self._agents:
                 self._agents[message.number].launcher.ended(message)

@@ -82,10 +82,6 @@ class RankShell:
         fabric.attach((assignment.host, assignment.rank), self._receive)
         self._publish()
         self._cue("launched")
-        self._core.use_links(
-            around.physics.links.factor_of if around.physics.links.may_slow else None,
-            self._scenario.timing.step_s,
-        )
         self._apply(partial(self._core.slow, around.physics.slowdown(assignment.host)))
         for act in around.physics.standing(assignment.host, assignment.local_rank):
             self.suffer(act, 0)
@@ -195,8 +191,6 @@ class RankShell:
                 (step.rank,), (step.generation,), (step.state,),
             )
         )  # fmt: skip
-        if step.is_spoiled:
-            self._around.recorder.add(seen.Spoiled(time.monotonic(), step.lineage, step.step))
         if step.view != self._applied_view:
             self._applied_view = step.view
             if step.generation:

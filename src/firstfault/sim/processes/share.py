@@ -220,9 +220,10 @@ class Share:
             case seen.Acked():
                 self._acked_at_s = at_s
             case seen.Applied() if (observed.lineage, observed.step) > self._step:
-                self._step = lineage, step = observed.lineage, observed.step
-                size = len(observed.members)
-                self._cues.give(control.Cue("step", at_s, epoch=lineage, step=step, members=size))
+                self._step = observed.lineage, observed.step
+                self._cues.give(
+                    control.Cue("step", at_s, epoch=observed.lineage, step=observed.step)
+                )
 
     def _keep(self, observations: list[seen.Observation]) -> None:
         for each in observations if self._recording else ():

@@ -12,7 +12,6 @@ from msgspec.structs import replace
 
 from firstfault.effects import Now
 from firstfault.evidence.positions import RankState
-from firstfault.job.rollback import MAX_KEPT, Kept
 from firstfault.job.spec import Job
 from firstfault.job.view import View
 from firstfault.rank.checkpoints import Learn, Reply
@@ -21,11 +20,11 @@ from firstfault.rank.driver.messages import News
 from firstfault.rank.fence import Sender
 from firstfault.rank.progress import Progress
 from firstfault.sim.rank.background import Background
-from firstfault.sim.rank.checks import Checks, Error
+from firstfault.sim.rank.checks import Checks, Error, Size
 from firstfault.sim.rank.device import Device
 from firstfault.sim.rank.effects import Effect, Post, StepPhase
-from firstfault.sim.rank.messages import Chunk, Message, Reset, Size, own_groups
-from firstfault.sim.rank.process import LinkFactor, Process
+from firstfault.sim.rank.messages import Chunk, Message, Reset, own_groups
+from firstfault.sim.rank.process import Process
 from firstfault.sim.rank.trainer import Trainer
 from firstfault.sim.rank.unchanged import watched_progress
 from firstfault.sim.rank.workload import Workload
@@ -53,19 +52,15 @@ class Rank:
         workload: Workload,
         cascade_s: float = 0.005,
     ) -> None:
-        self._process = Process(job, Sender(rank, generation, process), view, host, now, cascade_s)
+        self.sender = Sender(rank, generation, process)
+        self._process = Process(job, self.sender, view, host, now, cascade_s)
         self._driver = self._process.driver
         if workload.checks_numbers:
-            self._process.checks = Checks(self._process.topology, self._driver)
+            self._process.checks = Checks(self._process.topology, self.sender)
         self._device = Device(self._process)
-        self._background = Background(self._process, workload)
+        self._background = Background(self._process, workload.costs)
         self._trainer = Trainer(self._process, self._device, workload)
         self._work = self._trainer.run()
-        self._saved: tuple[int, ...] = ()
-
-    @property
-    def sender(self) -> Sender:
-        return self._process.sender
 
     @property
     def wake_at(self) -> float:
@@ -101,7 +96,7 @@ class Rank:
     @property
     def donor(self) -> str:
         lacks_state = self._process.job.elastic and not self.trained and not self._driver.restores
-        return self._process.donor() if lacks_state else ""
+        return self._trainer.donor() if lacks_state else ""
 
     def progress(self) -> Progress:
         """With what its host's kernel would show of a wait outside any operation."""
@@ -114,15 +109,6 @@ class Rank:
             return progress
         return replace(progress, blocked_on="file", blocked_name="/mnt/corpus/index")
 
-    def _kept(self) -> Kept | None:
-        """The store prunes nothing, but a writer knows only the checkpoints that it has seen."""
-        latest = self._driver.checkpoint
-        if self._process.shard or not (latest and self._driver.writes_checkpoints):
-            return None
-        if self._saved[:1] != (latest.step,):
-            self._saved = (latest.step, *self._saved[: MAX_KEPT - 1])
-        return Kept(latest.lineage, self._saved, can_skip=False)
-
     def _progress(self) -> Progress:
         process, device, background = self._process, self._device, self._background
         if not process.job.elastic:
@@ -132,10 +118,10 @@ class Rank:
             process.allowed_s, process.noticed or device.has_timed_out, awaits=device.awaits(),
             familiar=device.familiar(), between_steps=process.between_steps,
             stepped_at_s=process.stepped_at, computed_s=process.computed_s,
-            step_computed_s=process.step_computed_s, waited=process.waits.latest,
+            step_computed_s=process.step_computed_s,
             comparisons=process.checks.losses.latest if process.checks else (),
         )  # fmt: skip
-        progress = self._driver.progress(replace(own, data="dealt", kept=self._kept()))
+        progress = self._driver.progress(own)
         if progress.awaits and process.is_parked and not background.is_long_wait:
             progress = replace(progress, awaits=())
         if background.twins.is_mismatched and progress.pending:
@@ -208,16 +194,13 @@ class Rank:
         self._trainer.slowdown = factor
         return self._resume(now)
 
-    def use_links(self, factor: LinkFactor | None, step_s: float) -> None:
-        self._process.link_factor, self._process.real_step_s = factor, step_s
-
     def miscalculate(self, error: Error | None) -> None:
         if self._process.checks:
             self._process.checks.error = error
 
-    def spoil_batch(self, batch: int, size: Size) -> None:
+    def read_bad_batch_at(self, step: int, size: Size) -> None:
         if self._process.checks:
-            self._process.checks.bad_batches[batch] = size
+            self._process.checks.bad_batches[step] = size
 
     def raise_at(self, step: int, now: Now) -> list[Effect]:
         self._trainer.raises_at = min(step, self._trainer.raises_at)
@@ -279,7 +262,7 @@ class Rank:
 
     def _reset(self, reset: Reset) -> None:
         twins, peer = self._background.twins, reset.sender
-        if reset.group in (self._device.groups, own_groups(self.sender.generation)):
+        if reset.group == self._device.groups:
             self._device.reset_by(peer.rank)
         generation = twins.view.generation(self._process.topology.replica(peer.rank))
         if reset.group in (twins.number, own_groups(generation)):

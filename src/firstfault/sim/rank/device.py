@@ -14,12 +14,10 @@ from signal import SIGABRT
 from msgspec import Struct
 
 from firstfault.evidence.positions import Op
-from firstfault.job.channels import label
 from firstfault.rank.routes import Address, Route, address
 from firstfault.sim.rank.effects import Post
-from firstfault.sim.rank.messages import Chunk, Errors, Reset, own_groups
+from firstfault.sim.rank.messages import Chunk, Reset, own_groups
 from firstfault.sim.rank.process import Process, Work
-from firstfault.sim.rank.workload import TRAFFIC_SHARES
 
 MAX_AHEAD = 3
 MAX_AWAITS = 8
@@ -51,7 +49,6 @@ class Device:
         self._wrong = -1  # the index in the queue of a mismatched collective
         # Peers run at most one step ahead, which bounds this.
         self._inbox: dict[_Key, dict[int, int]] = {}
-        self._errors: dict[_Key, Errors] = {}  # in those numbers, and in its own
         self._parts: dict[int, int] = {}  # of the operation that is blocked
         self._needs: tuple[int, ...] = ()
         self._long_wait = False
@@ -83,8 +80,6 @@ class Device:
         """True if this may unblock the head of the queue."""
         parts = self._inbox.setdefault((chunk.channel, chunk.seq), {})
         parts[chunk.sender.rank] = chunk.value
-        if chunk.errors:
-            self._add_errors((chunk.channel, chunk.seq), chunk.errors)
         return parts is self._parts and (len(parts) >= len(self._needs) or self._long_wait)
 
     def reset_by(self, peer: int) -> None:
@@ -117,11 +112,8 @@ class Device:
         route, seq = planned.route, self._step * planned.per_step + planned.index + 1
         key = (route.channel, seq)
         self.deadline_s = process.now.mono_s + process.job.timing.collective_timeout_s
-        arrived_s = process.now.mono_s
         if self._head == self._wrong:
             yield from self._never_complete()
-        if (checks := process.checks) and planned.name != "recv":
-            self._add_errors(key, checks.sent(planned.name, value))
         if route.first:
             self._post(route.first, key, value)
         parts = self._inbox.setdefault(key, {})
@@ -135,33 +127,17 @@ class Device:
             value = parts[parent]
         if route.down:
             self._post(route.down, key, value)
-        if (
-            process.link_factor
-            and (factor := process.slowdown_of(route.channel, process.routes.view)) > 1
-        ):
-            usual_s = TRAFFIC_SHARES.get(label(route.channel), 0.0) * process.real_step_s
-            late_s = (factor - 1) * usual_s / max(1, planned.per_step)
-            yield from process.sleep_until(process.now.mono_s + late_s)
-        if not planned.patient and (process.now.mono_s > arrived_s or not process.job.elastic):
-            process.waits.note("inside", arrived_s)
-            process.waits.note("", process.now.mono_s)
         if process.device_dead:
             self._enqueue(MAX_AHEAD)
             process.changes += 1
             yield from self._never_complete()
         del self._inbox[key]
-        errors = self._errors.pop(key, frozenset())
-        if checks and planned.name != "send":
-            checks.received(planned.name, value, errors)
         self.done[route.channel] = seq
         self._completed.add((route.channel, planned.name))
         self._head, self.has_timed_out = self._head + 1, False
         self._enqueue(self._ahead)
         process.move()
         return value
-
-    def _add_errors(self, key: _Key, errors: Errors) -> None:
-        self._errors[key] = self._errors.get(key, errors) | errors
 
     def _op(self, index: int) -> Op:
         planned = self._queue[index]
@@ -182,8 +158,7 @@ class Device:
             self.enqueued_ever += 1
 
     def _post(self, to: tuple[Address, ...], key: _Key, value: int) -> Post:
-        errors = self._errors.get(key, frozenset())
-        post = Post(to, Chunk(self._process.sender, self.groups, *key, value, None, errors))
+        post = Post(to, Chunk(self._process.sender, self.groups, *key, value))
         self._process.effects.append(post)
         return post
 

@@ -33,7 +33,6 @@ class Applied(Struct, frozen=True, gc=False):
     members: tuple[int, ...]  # the replicas whose gradients it holds
     state: int
     took_s: float
-    is_spoiled: bool = False  # one of those gradients holds an error
 
 
 class Computing(Struct, frozen=True, gc=False):

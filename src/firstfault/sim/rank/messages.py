@@ -1,14 +1,9 @@
 """Messages between simulated ranks: those of their drivers, and two that stand for NCCL's own."""
 
-from typing import Literal
-
 import msgspec
 
 from firstfault.rank.driver import messages
 from firstfault.rank.driver.messages import Signed
-
-Size = Literal["nan", "spike", "quiet"]
-Errors = frozenset[tuple[int, Size]]  # that a number holds, each with the rank that made it
 
 
 class Chunk(Signed, frozen=True):
@@ -18,9 +13,7 @@ class Chunk(Signed, frozen=True):
     channel: str
     seq: int
     value: int
-    # The reports of the replicas in that sum. Most are equal, so each has a bitmap of who gave it.
-    said: dict[bytes, bytes] | None = None
-    errors: Errors = frozenset()
+    said: dict[int, bytes] | None = None  # by each replica in that sum, for the checks on numbers
 
 
 class Reset(Signed, frozen=True):
@@ -31,7 +24,7 @@ class Reset(Signed, frozen=True):
 
 def own_groups(generation: int) -> int:
     """Numbers the groups that last as long as a process does, below any group across replicas."""
-    return -1 - abs(generation)
+    return -1 - generation
 
 
 Message = messages.Message | Chunk | Reset

@@ -4,47 +4,32 @@ The rank's work is written as a generator that reads like a training script. It 
 it has to wait, having set `wake_at`, and is resumed on any input that may end the wait.
 """
 
-from collections.abc import Callable, Generator, Hashable, Iterable
+from collections.abc import Generator, Iterable
 from math import inf
 from typing import TypeVar
 
 from firstfault.effects import Now
 from firstfault.evidence.positions import RankState
-from firstfault.job.channels import label, members
+from firstfault.job.channels import label
 from firstfault.job.spec import Job
 from firstfault.job.topology import Topology
 from firstfault.job.view import View
 from firstfault.rank.driver import effects as driver_effects
 from firstfault.rank.driver.core import Driver
-from firstfault.rank.driver.group import donors_of
 from firstfault.rank.driver.messages import Part, Word
 from firstfault.rank.fence import Sender
-from firstfault.rank.numbers.losses import Losses
 from firstfault.rank.progress import START_ALLOWANCE_S
-from firstfault.rank.routes import address, members_of
-from firstfault.rank.waits import Waits
 from firstfault.sim.rank.checks import Checks
-from firstfault.sim.rank.effects import (
-    Effect,
-    Exit,
-    Loaded,
-    Log,
-    Post,
-    Refused,
-    ResyncBegan,
-    StepPhase,
-)
+from firstfault.sim.rank.effects import Effect, Exit, Loaded, Log, Post, Refused, StepPhase
 from firstfault.sim.rank.lines import Printer
 from firstfault.sim.rank.messages import Chunk, Message, Reset, own_groups
 
-CHECKPOINT_STEPS = 10  # so that short runs have some. Only those that a real job makes take time
+CHECKPOINT_STEPS = 10
 
 _ACTS = {"regroup": "join", "vote": "commit_step", "dp": "send_gradient", "copy": "serve_state"}
 
 T = TypeVar("T")
 Work = Generator[None, None, T]
-# How many times as long traffic takes in a group, given its name and its hosts.
-LinkFactor = Callable[[Hashable, Iterable[str]], float]
 
 
 class Process:
@@ -75,8 +60,6 @@ class Process:
         self.mismatches = False  # the next collective that it enqueues is the wrong one
         self.holds_at: StepPhase | None = None
         self.exited = False
-        self.link_factor: LinkFactor | None = None
-        self.real_step_s = job.timing.step_s  # the job has only the site's guess
         # Published for the agent.
         self.state: RankState = "loading"
         self.started_at = self.moved_at = self.stepped_at = now.mono_s
@@ -84,22 +67,11 @@ class Process:
         self.allowed_s = 0.0
         self.noticed = self.between_steps = self.awaits_data = False
         self.computed_s = self.step_computed_s = 0.0
-        self.waits = Waits(job, now.mono_s)
         self.changes = 0
 
     @property
     def stuck(self) -> bool:
         return bool(self.hung) or self.device_dead
-
-    def slowdown_of(self, channel: str, view: View) -> float:
-        """An operation is as slow as the slowest link between its members."""
-
-        def hosts() -> Iterable[str]:
-            for rank in members(channel):
-                if label(channel) != "dp" or view.trains(self.topology.replica(rank)):
-                    yield address(self.topology, view, rank)[0]
-
-        return self.link_factor((channel, view.number), hosts()) if self.link_factor else 1.0
 
     def move(self) -> None:
         self.moved_at = self.now.mono_s
@@ -119,21 +91,6 @@ class Process:
         self.effects.append(
             Loaded(self.sender.rank, self.sender.generation, lineage, step, weights)
         )
-
-    def take_generation(self) -> None:
-        """A plan has adopted it, so it may now ask for the state."""
-        sender = self.sender = self.driver.sender
-        if self.checks:
-            self.checks.losses = Losses(self.topology, sender)
-        self.effects.append(ResyncBegan(sender.rank, sender.generation, self.donor()))
-        self.move()
-
-    def donor(self) -> str:
-        """The host that it would copy the first share of its state from."""
-        topology, view = self.topology, self.driver.latest
-        others = [r for r in members_of(topology, view) if r != self.driver.replica]
-        donors = donors_of(topology, self.sender.rank, others)
-        return address(topology, view, donors[0])[0] if donors else ""
 
     def dump(self) -> bytes:
         return b"%d" % self.weights

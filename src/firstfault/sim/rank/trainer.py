@@ -9,11 +9,11 @@ from collections.abc import Sequence
 from math import inf
 
 from firstfault.agent.core.contract import METRIC_PREFIX
-from firstfault.job.view import Checkpoint, is_ticket
+from firstfault.job.view import Checkpoint
 from firstfault.rank.checkpoints import Learn, Load, Reply, Save
 from firstfault.rank.driver import effects
-from firstfault.rank.numbers.review import CONTROL
-from firstfault.sim.rank.costs import COMPARE_STEPS
+from firstfault.rank.driver.group import donors_of
+from firstfault.rank.routes import address, members_of
 from firstfault.sim.rank.device import Device, Planned
 from firstfault.sim.rank.effects import Applied, Computing, Reached, ResyncBegan, StepPhase
 from firstfault.sim.rank.model import MICROBATCHES, initial_state, mix, sample
@@ -45,7 +45,7 @@ class Trainer:
 
     def run(self) -> Work[None]:
         process = self._process
-        if process.shard == 0 and not is_ticket(process.sender.generation):
+        if process.shard == 0:
             process.effects.append(Learn(self._driver.latest))
         if self._driver.phase != "ended":
             yield from self._run_elastic() if process.job.elastic else self._run_unchanged()
@@ -57,17 +57,20 @@ class Trainer:
             step = reply.request.checkpoint.step
             self._process.asked += self._driver.saved(step, not reply.error)
 
+    def donor(self) -> str:
+        """The host that it would copy the first share of its state from."""
+        topology, view = self._process.topology, self._driver.latest
+        others = [r for r in members_of(topology, view) if r != self._worker.replica]
+        donors = donors_of(topology, self._process.sender.rank, others)
+        return address(topology, view, donors[0])[0] if donors else ""
+
     def _run_elastic(self) -> Work[None]:
         process, driver = self._process, self._driver
         restored = yield from self._restore() if driver.restores else self._start_up()
         answer = yield from process.ask(driver.start(restored))
         while isinstance(answer, effects.Begin | effects.Again | effects.Redo | effects.Decided):
             if isinstance(answer, effects.Decided):
-                members = answer.members
-                if process.left_out:
-                    members = tuple([r for r in members if r not in process.left_out])
-                if process.checks:
-                    process.checks.decided(answer.step - 1)
+                members = tuple([r for r in answer.members if r not in process.left_out])
                 yield from self._apply(answer.step, answer.view, members)
                 process.asked += driver.applied()
                 if answer.stop:
@@ -76,13 +79,6 @@ class Trainer:
                 yield from self._repeat(answer)
             else:
                 self._begin_attempt(answer)
-            checks = process.checks if isinstance(answer, effects.Decided) else None
-            if checks and checks.begin_patrol(answer.step):
-                yield from self._attempt(answer.step)
-                yield from process.sleep_until(
-                    process.now.mono_s + 2 * self._workload.costs.digest_s
-                )
-                self._due_s = process.now.mono_s
             process.gradient = yield from self._attempt(answer.step)
             process.become("running")
             answer = yield from process.ask(driver.offer())
@@ -93,17 +89,12 @@ class Trainer:
 
     def _repeat(self, order: effects.Redo) -> Work[None]:
         self._due_s = self._process.now.mono_s
-        if (checks := self._process.checks) is None:
-            return
-        checks.redo(order.repeats)
         for repeat in order.repeats:
-            if repeat.turn == CONTROL:
-                yield from self._attempt(order.step, control=checks.control_step)
-            elif repeat.of != self._worker.replica:
+            if repeat.of != self._worker.replica:
                 yield from self._attempt(order.step, repeat.of)
 
     def _begin_attempt(self, answer: effects.Begin | effects.Again | effects.Decided) -> None:
-        process, step = self._process, answer.step
+        process, costs, step = self._process, self._workload.costs, answer.step
         step_s, is_warm_up = process.job.timing.step_s, getattr(answer, "warm_up", False)
         if process.checks:
             process.checks.begin()
@@ -113,7 +104,7 @@ class Trainer:
         if is_warm_up:
             self._paused_after, self._pace = step, self._warm_up_s / step_s
         else:
-            self._pace = 1 - self._workload.sum_s / step_s
+            self._pace = 1 - costs.reduce_s / step_s
             process.become("running")
             if step != self._joined_at:  # or its first copy for this step was in vain
                 process.effects.append(Computing(process.sender.rank, step))
@@ -152,8 +143,7 @@ class Trainer:
         yield from process.sleep_until(process.started_at + START_SHARE * resync_s)
         yield from process.while_stuck()
         sender = process.sender
-        if not is_ticket(process.sender.generation):
-            process.effects.append(ResyncBegan(sender.rank, sender.generation, process.donor()))
+        process.effects.append(ResyncBegan(sender.rank, sender.generation, self.donor()))
         yield from process.sleep_until(process.started_at + resync_s - self._warm_up_s)
         yield from process.while_stuck()
 
@@ -169,7 +159,7 @@ class Trainer:
         yield from process.while_stuck()
         step, weights = 0, initial_state(process.shard)
         restore = view.restore
-        if view.goes_back_to or (view.lineage and not process.job.elastic):
+        if view.lineage and not process.job.elastic:
             restore = pointed_at((yield from self._use_store(Load(view, NEWEST, process.shard))))
         if restore:
             reply = yield from self._use_store(Load(view, restore, process.shard))
@@ -180,8 +170,8 @@ class Trainer:
         process.load(step, weights)
         return step
 
-    def _attempt(self, step: int, of: int | None = None, control: int = -1) -> Work[int]:
-        """Returns its gradient, for its own batch unless it is another replica's or step's."""
+    def _attempt(self, step: int, of: int | None = None) -> Work[int]:
+        """Returns its gradient, for its own batch unless it is of another replica's."""
         process, of = self._process, self._worker.replica if of is None else of
         if step >= self.raises_at:
             yield from self._raise("FileNotFoundError: [Errno 2] No such file or directory: "
@@ -194,14 +184,13 @@ class Trainer:
         self._attempts += 1
         yield from self._pause(step)
         self._began_s, self._computed_before_s = process.now.mono_s, process.computed_s
-        read_at = step if control < 0 else control
-        gradient = yield from self._passes(read_at, of, operations, times_s)
-        if process.job.elastic and not operations.passes[-1]:
-            yield from self._device.run(0)
+        gradient = yield from self._passes(step, of, operations, times_s)
         if process.checks:
+            gradient = process.checks.computed(step, of, gradient)
             if self._updated_at == step:  # by now its checkpoint is saved
                 process.weights, self._updated_at = process.checks.updated(process.weights), -1
-            gradient = process.checks.computed(read_at, of, gradient, process.weights, control >= 0)
+        if process.job.elastic and not operations.passes[-1]:
+            yield from self._device.run(0)
         if process.holds_at == "allreduce":
             yield from self._hold("allreduce")
         if process.job.elastic:
@@ -222,34 +211,23 @@ class Trainer:
         if step <= self._paused_after:
             return
         self._paused_after = step
-        if step % COMPARE_STEPS == 0 and process.job.elastic:
-            save_s = self._workload.costs.save_s
-            yield from self._stand_still(save_s, declared_s=2 * save_s)
         for pause, for_s in self._workload.pauses(step, self._worker):
-            yield from self._stand_still(
-                for_s, pause.for_s * pause.declared, pause.kind == "loader"
-            )
-
-    def _stand_still(
-        self, for_s: float, declared_s: float, awaits_data: bool = False
-    ) -> Work[None]:
-        process = self._process
-        yield from process.while_hung()
-        process.between_steps = True
-        process.become("running", declared_s)
-        if declared_s:
-            process.move()
-        process.awaits_data = awaits_data
-        yield from process.sleep_until(process.now.mono_s + for_s)
-        process.awaits_data = False
-        process.changes += 1
-        yield from process.while_hung()
-        process.become("running")
-        if declared_s:
-            process.move()
-        process.between_steps, self._due_s = False, process.now.mono_s
-        if process.job.elastic:  # its loop sees the step begin
-            process.move()
+            yield from process.while_hung()
+            process.between_steps = True
+            process.become("running", pause.for_s if pause.declared else 0.0)
+            if pause.declared:
+                process.move()
+            process.awaits_data = pause.kind == "loader"
+            yield from process.sleep_until(process.now.mono_s + for_s)
+            process.awaits_data = False
+            process.changes += 1
+            yield from process.while_hung()
+            process.become("running")
+            if pause.declared:
+                process.move()
+            process.between_steps, self._due_s = False, process.now.mono_s
+            if process.job.elastic:  # its loop sees the step begin
+                process.move()
 
     def _passes(
         self, step: int, of: int, operations: StepOperations, times_s: Sequence[float]
@@ -309,7 +287,7 @@ class Trainer:
         process.effects.append(
             Applied(
                 sender.rank, sender.generation, lineage, step, view, members, process.weights,
-                took_s, bool(process.checks and process.checks.is_spoiled),
+                took_s,
             )
         )  # fmt: skip
         if process.gpu == 0:

@@ -1,6 +1,6 @@
 """The simulated group across replicas. It works in the background, and pays what a real one does.
 
-Forming it, a reduction and a copy of the state each take the time that `costs` gives. A rank
+Forming it, a reduction and a copy of the state each take the time that the workload gives. A rank
 spends that time before it sends, so a twin that dies meanwhile still spoils the operation.
 """
 
@@ -10,13 +10,12 @@ from math import inf
 from firstfault.job.channels import label, pair_channel
 from firstfault.rank.driver import effects
 from firstfault.rank.driver.doubt import NO_DOUBT
-from firstfault.rank.numbers.losses import WRECKED
+from firstfault.rank.numbers.losses import ALONE
 from firstfault.rank.routes import Address, address
-from firstfault.sim.rank.costs import COMPARE_STEPS
 from firstfault.sim.rank.effects import Post, Reached
 from firstfault.sim.rank.messages import Chunk, Reset
 from firstfault.sim.rank.process import Process
-from firstfault.sim.rank.workload import Workload
+from firstfault.sim.rank.workload import Costs
 
 NCCL_ID = bytes(128)  # only a group's first rank has anything to tell the rest
 ABORT_SHARE = 0.5  # of the time to form a group goes on ending the last, before twins can meet
@@ -26,19 +25,15 @@ _Key = tuple[str, int]  # a channel and a seq
 
 
 class Twins:
-    def __init__(self, process: Process, workload: Workload) -> None:
-        self._process, self._driver = process, process.driver
-        self._costs, self._sum_s = workload.costs, workload.sum_s
-        self._must_hash = (
-            False  # before its next sum, to confirm a copy or that repeats were undone
-        )
+    def __init__(self, process: Process, costs: Costs) -> None:
+        self._process, self._driver, self._costs = process, process.driver, costs
         self.number: int | None = None
         self.view = process.driver.view  # in which it formed
         self.wake_at = inf
         self.is_mismatched = False  # it has entered another operation than its twins
         self._jobs: list[_Job] = []
         self._inbox: dict[_Key, dict[int, int]] = {}
-        self._said: dict[_Key, dict[bytes, int]] = {}
+        self._said: dict[_Key, dict[int, bytes]] = {}
         self._early: list[Chunk] = []  # of a copy, for a group that it has yet to begin
         self._resets: dict[int, float] = {}  # twin -> when its reset shows
 
@@ -69,8 +64,8 @@ class Twins:
     def deliver(self, chunk: Chunk) -> None:
         if chunk.group == self.number:
             self._inbox.setdefault((chunk.channel, chunk.seq), {})[chunk.sender.rank] = chunk.value
-            for report, bitmap in (chunk.said or {}).items():
-                self._hear((chunk.channel, chunk.seq), report, int.from_bytes(bitmap))
+            if chunk.said:
+                self._said.setdefault((chunk.channel, chunk.seq), {}).update(chunk.said)
             self.wake_at = self._process.now.mono_s if self._jobs else inf
         elif label(chunk.channel) == "copy" and chunk.group > (self.number or 0):
             self._early.append(chunk)
@@ -102,18 +97,15 @@ class Twins:
         self.is_mismatched = process.mismatches and bool(route.gather or route.up)
         while self.is_mismatched:
             yield inf
-        costs, factor = self._costs, process.slowdown_of(route.channel, self.view)
-        across_s = self._sum_s + (factor - 1) * costs.sum_s + costs.reports_s
-        hash_s = costs.digest_s * self._must_hash
-        if (asked.step + 1) % COMPARE_STEPS == 0:  # that digest is made beside the sum
-            hash_s = max(hash_s, costs.digest_s - self._sum_s)
-        self._must_hash = False
-        yield from self._spend(costs.screen_s + hash_s + across_s)
-        process.waits.note("across", process.now.mono_s - across_s)
+        yield from self._spend(self._costs.reduce_s)
+        if process.checks and not (route.ends or process.checks.may_train_alone(asked.step)):
+            process.log(process.printer.raised(f"RuntimeError: {ALONE}"))
+            process.effects.append(process.resets())
+            process.exit(1)
+            return
         if process.checks:
             total *= self._driver.replica not in asked.doubt.left_out
-            own = process.checks.say(asked.doubt, process.weights, max(process.copied_step, 0))
-            self._hear(key, own, 1 << self._driver.replica)
+            self._said.setdefault(key, {}).update(process.checks.say(asked.doubt, process.weights))
         self._send(asked.group, route.first, key, total)
         total += yield from self._receive(asked.group, key, route.gather)
         if route.up:
@@ -122,8 +114,6 @@ class Twins:
         self._send(asked.group, route.down, key, total)
         self._inbox.pop(key, None)
         said = self._said.pop(key, {})
-        process.waits.note("", process.now.mono_s)
-        process.waits.end_step(process.now.mono_s)
         if process.holds_at == "commit":
             process.effects.append(Reached(process.sender.rank, "commit"))
         while process.holds_at == "commit" or process.device_dead:
@@ -133,55 +123,36 @@ class Twins:
         if process.checks:
             doubt, process.gradient = process.checks.review(asked.step, said, asked.doubt)
             process.left_out, process.changes = asked.doubt.left_out, process.changes + 1
-            process.total -= process.checks.voided
-            if process.checks.must_end:
-                process.log(process.printer.raised(f"RuntimeError: {WRECKED}"))
-                process.effects.append(process.resets())
-                process.exit(1)
-                return
         process.asked += self._driver.reduced(asked.group, digest, doubt=doubt)
-
-    def _hear(self, key: _Key, report: bytes, replicas: int) -> None:
-        said = self._said.setdefault(key, {})
-        said[report] = said.get(report, 0) | replicas
 
     def _lend(self, asked: effects.Lend) -> _Job:
         """A batch of the toy model is only its number."""
-        self._must_hash = any(each.by == self._driver.replica for each in asked.repeats)
-        yield from self._spend(2 * self._costs.reports_s + self._costs.digest_s * self._must_hash)
+        yield from self._spend(self._costs.reduce_s)
         self._process.asked += self._driver.reduced(asked.group)
 
     def _serve(self, asked: effects.Serve) -> _Job:
         """The weights go first. The toy model has no other state, so the rest is only time."""
-        process = self._process
+        process, costs = self._process, self._costs
         to = address(process.topology, self.view, asked.to)
         channel = pair_channel("copy", process.sender.rank, asked.to)
         weights = process.weights if asked.share == 0 else 0
-        parts = zip(self._waves_s(process.topology.replica(asked.to)), (weights, 0), strict=True)
+        parts = (costs.weights_s, weights), (costs.copy_s - costs.weights_s, 0)
         for seq, (takes_s, value) in enumerate(parts):
-            yield from self._spend(takes_s * process.slowdown_of(channel, self.view))
+            yield from self._spend(takes_s)
             while process.device_dead:
                 yield inf
             self._send(asked.group, (to,), (channel, seq), value)
-        self._must_hash |= asked.share == 0
         process.asked += self._driver.served(asked.group, asked.to)
 
     def _fetch(self, asked: effects.Fetch) -> _Job:
         process = self._process
-        first_s, rest_s = self._waves_s(self._driver.replica)
-        yield from self._spend(first_s)
+        yield from self._spend(self._costs.weights_s)
         process.load(asked.step, (yield from self._from_donors(asked, 0)))
-        process.copied_step, self._must_hash = asked.step, True
+        process.copied_step = asked.step
         process.asked += self._driver.loaded(asked.group)
-        yield from self._spend(rest_s)
+        yield from self._spend(self._costs.copy_s - self._costs.weights_s)
         yield from self._from_donors(asked, 1)
         process.asked += self._driver.fetched(asked.group)
-
-    def _waves_s(self, joiner: int) -> tuple[float, float]:
-        costs = self._costs
-        is_hidden = costs.hides_copy(self._process.job, self.view, joiner)
-        first_s = costs.hidden_s if is_hidden else costs.weights_s
-        return first_s, max(costs.copy_s, costs.weights_s) - first_s
 
     def _from_donors(self, asked: effects.Fetch, seq: int) -> Generator[float, None, int]:
         total = 0
@@ -211,11 +182,8 @@ class Twins:
 
     def _send(self, group: int, to: tuple[Address, ...], key: _Key, value: int) -> None:
         if to:
-            heard = self._said.get(key, {})
-            said = {
-                report: who.to_bytes(who.bit_length() // 8 + 1) for report, who in heard.items()
-            }
-            chunk = Chunk(self._process.sender, group, *key, value, said or None)
+            said = dict(self._said[key]) if key in self._said else None
+            chunk = Chunk(self._process.sender, group, *key, value, said)
             self._process.effects.append(Post(to, chunk))
 
     def _receive(self, group: int, key: _Key, twins: Iterable[int]) -> Generator[float, None, int]:

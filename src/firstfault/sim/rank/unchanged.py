@@ -53,7 +53,6 @@ def watched_progress(process: Process, device: Device) -> Progress:
         trained=bool(device.done),
         familiar=device.familiar(),
         computed_s=process.computed_s,
-        waited=process.waits.latest,
     )
 
 
@@ -76,11 +75,6 @@ class JobStorage:
     def handle(self, request: Request) -> Reply:
         if isinstance(request, Load) and request.checkpoint == NEWEST:
             found = self._resumed_from.setdefault(request.view.lineage, self._newest)
-            if back := request.view.rollback:
-                whole = (
-                    each for each, shards in self._saved.items() if len(shards) == self._shards
-                )
-                found = max(c for c in whole if c.step == back.step and c.lineage < back.epoch)
             return Reply(request, b"%d %d" % (found.lineage, found.step))
         reply = self._store.handle(request)
         if isinstance(request, Save) and not reply.error:

@@ -7,10 +7,10 @@ import random
 from collections.abc import Iterator, Sequence
 from functools import cache
 from itertools import cycle, islice
+from typing import NamedTuple
 
 from firstfault.job.topology import Topology
 from firstfault.sim.faults import BadBatch, WrongNumbers
-from firstfault.sim.rank.costs import STEP_S, TABLE, Costs
 from firstfault.sim.rank.model import MICROBATCHES
 from firstfault.sim.scenario import DEFAULT_PASSES, LONGEST_DEFAULT_PASS_S, Pause, Scenario
 from firstfault.sim.traces import Direction, Recording, Worker
@@ -21,11 +21,25 @@ Schedule = tuple[tuple[Direction, ...], ...]
 MAX_UNEVEN_FACTOR = 3.0  # the slowest pass of the uneven trace takes 2.9 times the median one
 OVERLAP_SHARE = 0.75  # of a pass, for which communication can run behind without delaying the step
 
-# Of a step, by kind of channel. Passes' times include these, so only a slow link adds to them.
-TRAFFIC_SHARES = dict.fromkeys(("dp", "tp"), TABLE["sum_s"].seconds / STEP_S) | {"pp": 0.005}
+# Aborting a real NCCL group and forming the next took 0.6 to 1.0 s on an H200. A job with very
+# short steps stands for a small one, on Gloo, so it pays at most this share of a step.
+FORM_S, MAX_FORM_SHARE = 0.7, 0.35
+# A rank of a 405-billion-parameter job with 10 s steps has 6 GB of gradients and 44 GB of state.
+# At 400 Gbit/s, a ring's two passes over the first take 0.24 s, and a copy of the second 0.88 s.
+# Its weights, without which a joiner cannot start, are 6 GB of that state.
+REDUCE_SHARE, COPY_SHARE, WEIGHTS_SHARE = 0.024, 0.088, 0.012
 
 _FORWARD: tuple[Direction, ...] = ("forward",)
 _BACKWARD: tuple[Direction, ...] = ("backward",)
+
+
+class Costs(NamedTuple):
+    """What an elastic rank pays in the group across replicas, beside the messages' own delay."""
+
+    form_s: float
+    reduce_s: float  # a part of `step_s`
+    copy_s: float
+    weights_s: float  # the first part of `copy_s`
 
 
 class Workload:
@@ -34,9 +48,9 @@ class Workload:
         self._recording = scenario.recording
         self._first_workers = _first_workers(scenario) if self._recording else {}
         step_s, passes = self._timing.step_s, self._timing.passes
-        self.costs = Costs.of(step_s, self._timing.charged_replicas or scenario.job.dp)
-        self.each_step_s = (self.costs.reports_s + self.costs.screen_s) * scenario.job.elastic
-        self.sum_s = 0.0 if self._recording else self.costs.sum_s  # a trace's passes include it
+        reduce_s = 0.0 if self._recording else REDUCE_SHARE * step_s  # a trace's steps stand
+        form_s = min(FORM_S, MAX_FORM_SHARE * step_s)
+        self.costs = Costs(form_s, reduce_s, COPY_SHARE * step_s, WEIGHTS_SHARE * step_s)
         self._even = _even_schedule(passes), (self._timing.step_s / passes,) * passes
         # A traced pass starts only when its input has come, so the pipeline has its real bubbles.
         self.traced = self._recording is not None
@@ -45,8 +59,8 @@ class Workload:
         overlapped_s = min(
             self._timing.step_s / max(passes, DEFAULT_PASSES), LONGEST_DEFAULT_PASS_S
         )
-        may_err = any(isinstance(f, WrongNumbers | BadBatch) for f in scenario.faults)
-        self.checks_numbers = may_err or (scenario.job.elastic and scenario.job.dp > 1)
+        # Real ranks always do. It would slow every run, and could find nothing in the rest.
+        self.checks_numbers = any(isinstance(f, WrongNumbers | BadBatch) for f in scenario.faults)
         self.overlap_s = 0.0 if self.traced else OVERLAP_SHARE * overlapped_s
 
     @property

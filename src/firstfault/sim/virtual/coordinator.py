@@ -95,7 +95,7 @@ class CoordinatorProcess(ManagedProcess):
                     self.after(self._disk.sync_s(), self._loaded, effect)
         entries = self.core.entries
         while self._learned < len(entries):
-            self._world.observer.chosen(self.name, self._learned, entries.value(self._learned))
+            self._world.observer.chosen(self.name, self._learned, entries[self._learned])
             self._learned += 1
         self.arm(self.core.wake_at)
 

@@ -8,13 +8,12 @@ from firstfault.sim.physical.injector import Arrival, Change
 from firstfault.sim.physical.physics import Act
 from firstfault.sim.rank import effects, zombie
 from firstfault.sim.virtual.host import Host
-from firstfault.sim.virtual.operator import VirtualOperator
 from firstfault.sim.virtual.world import VirtualWorld
 
 
 class Nature:
     def __init__(self, world: VirtualWorld) -> None:
-        self._world, self._operator = world, VirtualOperator(world)
+        self._world = world
         world.timer.on_tick = self.tick
 
     def tick(self) -> None:
@@ -55,7 +54,6 @@ class Nature:
             else:
                 self._act(act, next_step)
         self._conditions_changed(change, fault, hosts)
-        self._operator.hear(change)
 
     def _processes(self, fault: faults.Fault, host: Host) -> tuple[str, ...]:
         ranks = tuple(process.name for process in host.struck_by(fault))
@@ -107,7 +105,7 @@ class Nature:
         zombies = [
             old
             for old in host.first_ranks
-            if view.has_ended(world.topology.replica(old.rank), old.generation)
+            if old.generation < view.generation(world.topology.replica(old.rank))
         ]
         if not zombies:
             return
@@ -121,7 +119,7 @@ class Nature:
                     world.network.post(host.name, old.name, act.to, act.message)
                 elif isinstance(act, checkpoints.Save):
                     # A store that nobody has told yet cannot fence. No vote completes that save.
-                    told = world.stored_view.generation(act.replica) > act.sender.generation
+                    told = world.stored_view.generation(act.replica) > old.generation
                     accepted = not world.store(act).error and told
                     world.observer.add(seen.StaleAct, host.name, "commit_step", accepted)
         life = stale.Life(host.name, [old.rank for old in zombies], zombies[0].generation)

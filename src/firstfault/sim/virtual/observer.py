@@ -52,7 +52,7 @@ class RunObserver:
         view = self._state.view
         if view.lineage == self._lineage:
             return self.step + 1
-        return view.first_step + 1
+        return view.restore.step + 1 if view.restore else 1
 
     def chosen(self, coordinator: str, slot: int, value: bytes) -> None:
         self.add(seen.Chosen, coordinator, slot, value)

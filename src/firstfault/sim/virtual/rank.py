@@ -63,17 +63,9 @@ class RankProcess(Process):
         self._is_mismatched = False
         self._applied_view = self._computing = -1
 
-    @property
-    def _is_moving(self) -> bool:
-        return bool(self.core.latest.preparation_of(self._world.topology.replica(self.rank)))
-
     def boot(self) -> None:
         """Takes on whatever already ails this host."""
         world, host = self._world, self._host
-        self.core.use_links(
-            world.physics.links.factor_of if world.physics.links.may_slow else None,
-            world.scenario.timing.step_s,
-        )
         self.carry_out(self.core.slow(world.physics.slowdown(host.name), host.now()))
         for act, step in world.pending.awaiting(host.name, self.gpu, self.core.latest.lineage):
             self.suffer(act, step)
@@ -131,14 +123,12 @@ class RankProcess(Process):
                 self._computing = effect.step
             case effects.Applied():
                 world.observer.applied(effect)
-                if effect.is_spoiled:
-                    world.observer.add(seen.Spoiled, effect.lineage, effect.step)
-                if effect.view != self._applied_view or self._is_moving:
+                if effect.view != self._applied_view:
                     self._applied_view = effect.view
                     host.nudge_agent()
             case effects.ResyncBegan():
                 replica = world.topology.replica(self.rank)
-                world.observer.cue(world.injector.resync, replica, effect.generation)
+                world.observer.cue(world.injector.resync, replica, self.generation)
             case effects.Reached():
                 world.timer.soon(self._reached, effect.phase)
             case effects.Exit():

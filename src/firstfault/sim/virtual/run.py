@@ -49,7 +49,7 @@ def play(
         gc.set_threshold(*thresholds)
     observer.flush(before_s=world.scheduler.now_s)
     _read_back(world)
-    observer.add(seen.Finished, "virtual", 0, "", world.workload.each_step_s)
+    observer.add(seen.Finished, "virtual", 0)
     for objection in objections(scenario, observer.history, world.trace):
         observer.add(seen.Trouble, f"oracle: {objection}")
     return world

@@ -2,7 +2,6 @@
 
 from collections.abc import Iterable
 
-from firstfault.job.view import View
 from firstfault.sim.oracle.trace import Truth, Truths
 from firstfault.sim.physical import storm
 from firstfault.sim.scenario import Scenario
@@ -39,9 +38,6 @@ class VirtualWorld(Ground):
         holder = self.hosts.get(self.state.view.holder(self.job, place))
         donors = (process.core.donor for process in holder.ranks.values()) if holder else ()
         return next(filter(None, donors), "")
-
-    def next_step(self) -> tuple[int, View]:
-        return self.observer.next_step(), self.state.view
 
     def live_coordinators(self) -> list[str]:
         """Those that see a quorum come first."""

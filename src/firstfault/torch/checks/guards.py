@@ -10,12 +10,11 @@ would be lost only at a restart:
 - A script that joins the job, and then trains in a loop of its own.
 - An optimizer that steps on a gradient which has not been averaged. Digests would show that one,
   but could not say why.
-- `zero_grad` between a replica's global batches, which does no harm until it has several.
 """
 
 import time
 from collections.abc import Callable, Collection, Iterable, Sequence
-from functools import partial, wraps
+from functools import wraps
 from typing import Any
 
 import torch
@@ -119,9 +118,6 @@ class Guards:
         self._unscaled: list[tuple[Any, Optimizer]] = []  # by a scaler, before `reduce()`
         self.loaders = UntrackedLoaders()
         self.is_before_reduce = False
-        self.is_in_work: Callable[[], bool] | None = None  # for a loop with global batches
-        self.before_gradient: Callable[..., None] | None = None  # likewise
-        self._plain_clears = {kind: kind.zero_grad for kind in (Optimizer, torch.nn.Module)}
         self.unaveraged: set[torch.Tensor] = set()  # parameters, since a backward pass
 
     def begin(self) -> None:
@@ -144,29 +140,11 @@ class Guards:
         torch.amp.GradScaler.scale, torch.amp.GradScaler.unscale_ = scale, unscale
         if not self._state.own.objects:
             self.loaders.begin()
-        if self.is_in_work:
-            for kind, plain in self._plain_clears.items():
-                kind.zero_grad = self._guarded_clear(plain, self.is_in_work)
-
-    def _guarded_clear(self, plain: Any, is_in_work: Callable[[], bool]) -> Any:
-        @wraps(plain)
-        def zero_grad(holder: Any, *arguments: Any, **options: Any) -> None:
-            held = parameters_of(holder) if isinstance(holder, Optimizer) else holder.parameters()
-            if is_in_work() and not set(self._state.parameters()).isdisjoint(held):
-                raise RefusalError(
-                    "zero_grad() within `for batch in step.work:` would lose this replica's "
-                    "earlier batches; call it before that line, or after the update"
-                )
-            plain(holder, *arguments, **options)
-
-        return zero_grad
 
     def end(self) -> None:
         torch.amp.GradScaler.scale = self._plain_scale
         torch.amp.GradScaler.unscale_ = self._plain_unscale
         self.loaders.end()
-        for kind, plain in self._plain_clears.items() if self.is_in_work else ():
-            kind.zero_grad = plain
         while self._hooks:
             self._hooks.popitem()[1].remove()
 
@@ -187,9 +165,6 @@ class Guards:
         for each in parameters:
             if each.requires_grad and each.is_leaf and each not in self._hooks:
                 self._hooks[each] = each.register_post_accumulate_grad_hook(self._after_backward)
-                if self.before_gradient:
-                    before = each.register_hook(partial(self.before_gradient, each))
-                    self._hooks[before] = before
 
     def _after_backward(self, parameter: torch.Tensor) -> None:
         skeleton.place_gradient(parameter)
@@ -219,8 +194,6 @@ class Guards:
             return
         is_inner = is_tracked or any(each is optimizer for each in self._state.inner_optimizers())
         trains = not set(self._state.parameters()).isdisjoint(parameters_of(optimizer))
-        # Gradients that are in no `.grad` are as a rule for main weights that are in no module.
-        trains |= self._state.has_carriers and not self._state.optimizers
         moments = list(getattr(optimizer, "state", {}).values())
         if moments or not is_tracked:
             self._known.add(optimizer)

@@ -43,7 +43,7 @@ def _in_hand(name: str) -> RefusalError:
     return RefusalError(
         f"the loop's first attempt read more of {name} than the next did, as by fetching ahead, so "
         "a fault would lose the items in hand; write `batches = job.stream(loader)`, read `batch = "
-        "next(batches)` under `with step:`, and fetch ahead, pack or split items inside the loader"
+        "next(batches)` under `with step:`, and leave fetching ahead to the loader's workers"
     )
 
 

@@ -36,8 +36,7 @@ def take(data: bytes, offer: Offer, state: State) -> dict[str, float]:
 
 def _buffers(state: State) -> dict[str, torch.Tensor]:
     changing = {name: each for name, (each, changes) in state.unsaved_buffers().items() if changes}
-    listed = enumerate([*state.buffers(), *state.sums])
-    return {str(place): each for place, each in listed} | changing
+    return {str(place): each for place, each in enumerate(state.buffers())} | changing
 
 
 def _on_host(tensor: torch.Tensor) -> torch.Tensor:

@@ -13,17 +13,11 @@ import torch
 from msgspec import Struct
 
 from firstfault.evidence.comparisons import APART_TIMES, MAX_TENSORS
-from firstfault.rank.numbers import comparing
 from firstfault.rank.numbers.measures import Array, Measure, distances, from_bytes
-from firstfault.rank.numbers.review import UNSTEADY
 from firstfault.torch import skeleton
-from firstfault.torch.checks import untracked
 from firstfault.torch.checks.sketches import measure
 from firstfault.torch.loop.inputs import Inputs, Repeat
 from firstfault.torch.refusal import RefusalError
-from firstfault.torch.state import digests
-from firstfault.torch.state.tracked import State
-from firstfault.torch.transport.runtime import Runtime
 
 FORMAT = 1
 MAX_BYTES = 256 << 20
@@ -53,56 +47,28 @@ class NextStep(Struct, frozen=True, kw_only=True):
         return found if found.format == FORMAT else None
 
 
-def say_unverified(runtime: Runtime, why: str) -> None:
-    runtime.position.publish(unverified=why)
-    runtime.say(f"the restarted job is unverified, since {why}")
-
-
 class Resume:
     def __init__(self, expected: NextStep, is_rerun: bool) -> None:
         self.expected, self._is_rerun = expected, is_rerun
         self._found: list[Measure] = []
-        self._digest = b""  # of the state after the first try
         self.has_differed = False
 
     def repeats(self, own: Inputs) -> list[Repeat]:
         inputs = self.expected.inputs
         if self._is_rerun:  # a stream that is lent nothing gives its own items
-            kept = Inputs.unpack(inputs)
-            inputs = kept._replace(own=own.own, items=[[] for _ in own.items]).pack()
+            batch, randomness, _, _ = Inputs.unpack(inputs)
+            inputs = Inputs(batch, randomness, own.own, [[] for _ in own.items]).pack()
         return [Repeat(inputs, False, self._note)] * (TRIES - len(self._found))
 
     def _note(self, parameters: Sequence[torch.Tensor], _: bool) -> None:
         self._found.append(measure([each.grad for each in parameters]))
-
-    def check_left_no_trace(self, state: State) -> None:
-        """At each top, in a job of one replica. No attempt of that has been dropped before."""
-        if self._found:
-            before, self._digest = self._digest, digests.of_tree(state.without_buffers())
-            if before not in (b"", self._digest):
-                raise untracked.changed_early()
-
-    def conclude_alone(self, runtime: Runtime, state: State, name: Callable[[int], str]) -> None:
-        """With no twin, the noise is how far apart the two tries are."""
-        if len(self._found) < TRIES:
-            return
-        parts = map(skeleton.local, state.parameters())
-        is_exact = all(each.is_cpu and each.element_size() >= 4 for each in parts)
-        floor = comparing.EXACT_NOISE if is_exact else comparing.ROUGH_NOISE
-        noise = np.maximum(distances(*self._found[:TRIES]), floor)
-        if comparing.is_too_noisy(noise) or (is_exact and noise.max() > APART_TIMES * floor):
-            say_unverified(runtime, UNSTEADY)
-            return
-        line = self.conclude(noise, name)
-        if runtime.shard == 0:
-            runtime.say(line)
 
     def conclude(self, noise: Array, name: Callable[[int], str]) -> str:
         """Returns a line for the log, or raises RefusalError."""
         then, step = Measure.decode(self.expected.measure), self.expected.step
         if not self._found or then.norms.shape != noise.shape:
             return f"step {step} could not be compared with the run that saved the checkpoint"
-        noise = np.maximum(noise, from_bytes(self.expected.noise) if self.expected.noise else 0)
+        noise = np.maximum(noise, from_bytes(self.expected.noise))
         excess = np.min([distances(then, each) / noise for each in self._found], axis=0)
         worst = np.argsort(-excess, kind="stable")[:MAX_TENSORS]
         tensors = ", ".join(name(int(at)) for at in worst if excess[at] > APART_TIMES)

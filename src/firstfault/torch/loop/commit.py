@@ -15,27 +15,23 @@ from contextlib import AbstractContextManager, ExitStack, contextmanager, suppre
 from functools import partial
 
 import msgspec
-import torch.distributed as dist
 
 from firstfault.rank.driver import effects
-from firstfault.rank.driver.doubt import Doubt
 from firstfault.rank.driver.effects import Effect
 from firstfault.torch import skeleton
-from firstfault.torch.checks.gathering import Depth
 from firstfault.torch.checks.numbers import Numbers
 from firstfault.torch.checks.withheld import Withheld
 from firstfault.torch.loop.course import Course
-from firstfault.torch.loop.dealer import Dealer
 from firstfault.torch.loop.interlude import start_up_s
 from firstfault.torch.refusal import RefusalError, is_of_the_host
-from firstfault.torch.state import digests
+from firstfault.torch.state import digests, snapshot
 from firstfault.torch.state.snapshot import Manifest, Snapshot
 from firstfault.torch.state.tracked import State
 from firstfault.torch.transport import copying
 from firstfault.torch.transport.averaging import Average, Averager, Offer
 from firstfault.torch.transport.donor import Donor, Packer
 from firstfault.torch.transport.groups import Aborted, Group
-from firstfault.torch.transport.lending import Lender, Top, borrow_inputs
+from firstfault.torch.transport.lending import Lender, Top
 from firstfault.torch.transport.notes import Pull
 from firstfault.torch.transport.runtime import Order, Runtime
 from firstfault.torch.transport.twins import Twins
@@ -45,14 +41,14 @@ SLOWEST_BYTES_PER_S = 70e6
 STATE_GROWTH = 4  # from the parameters to the whole state, as under Adam with master weights
 MAX_HEALS_IN_A_ROW = 2
 OTHER_SHARD_S = 10.0  # for the shard that differs to end the job, with a message that names the key
-_MAY_LACK = "; it has missed steps, so the script may hold state that it does not track"
+MAX_NAMED_KEYS = 3
 
 
 class CommitPoint:
-    def __init__(self, runtime: Runtime, checkpoint_steps: int, averager: Averager) -> None:
+    def __init__(self, runtime: Runtime, checkpoint_steps: int) -> None:
         self._runtime, self._driver = runtime, runtime.driver
         self.checkpoint_steps = checkpoint_steps
-        self.averager, self.numbers = averager, Numbers(runtime, self.digest)
+        self.averager, self.numbers = Averager(), Numbers(runtime, self.digest)
         self._donor = Donor(runtime, self._snapshot, self.digest, self._for_a_witness)
         self._lender = Lender(runtime, self._prepare)
         self._twins: Twins | None = None
@@ -60,21 +56,17 @@ class CommitPoint:
         self._flags = 0  # for its vote
         self._average: Average | None = None  # the latest that was finished
         self.withheld: Withheld | None = None  # what DDP would have had in its place
-        self._digests: dict[Depth, int] = {}  # while the state stands still
+        self._digest: int | None = None  # while the state stands still
         self._unconfirmed: tuple[int, copying.Fetcher] | None = None  # a copy, and its group
-        self._hidden: tuple[int, int, int] | None = None  # a hidden copy's loop, step and lender
         self._arriving = ExitStack()
         self._is_leaving = False
-        self._has_averaged: bool | None = None  # any gradient; None until a step has counted
         self.state: State
         self.save: Callable[[int], None]
         self.on_load: Callable[[], object] = int  # the script's
         self.course = Course()
-        self.dealer: Dealer | None = None  # if the loop has global batches
         self.is_in_a_loop = False
         self.holds_state = False  # and not only what the script built, as a new process does
         self.has_trained = False  # in this process, or it began with the others
-        self.since = 0  # its script has run every step from this one on; 0 if it has missed none
         self.has_fetched = False  # during the latest wait
         self.metrics: dict[str, float] = {}  # to share at the next step that counts
         self.is_to_stop = False  # the script has asked for that since the last one
@@ -86,7 +78,7 @@ class CommitPoint:
 
     def offer(self, offer: Offer | None, flags: int = 0) -> Effect:
         """A process that has yet to hold the state has nothing to offer, but waits here too."""
-        self._offer, self._flags, self._digests = offer, flags, {}
+        self._offer, self._flags = offer, flags
         self.pass_moment()
         self._runtime.tell(self._driver.offer)
         answer, self._offer = self._wait(), None
@@ -114,7 +106,6 @@ class CommitPoint:
         average, self._average = self._average, None
         if average is None:
             raise RuntimeError("the driver decided a step that this rank had not reduced")
-        self._has_averaged = self._has_averaged or any(average.report.kinds)
         return average
 
     @property
@@ -140,46 +131,28 @@ class CommitPoint:
 
     @property
     def _is_a_twin_away(self) -> bool:
-        """Or is about to be, for a successor that joins within the step."""
-        view, replicas = self._driver.latest, self._runtime.job.dp
-        return bool(view.prepared) or replicas > len(self.course.dealt) + len(view.parked)
+        return self._runtime.job.dp > len(self.course.dealt) + len(self._driver.latest.parked)
 
     def _for_a_witness(self) -> Packer:
         is_in_a_step = self.is_in_a_loop and not (self.course.ending or self._is_leaving)
-        has_joiner = self.course.step < self.course.check_until and any(self.course.since.values())
-        return self.numbers.for_a_joiner(is_in_a_step and (self._is_a_twin_away or has_joiner))
-
-    def borrow_for_a_witness(self) -> None:
-        """At each top. All ranks of the replica read what was lent, or none does."""
-        if self._hidden is None or self._hidden[:2] == (self.course.loop, self.course.step):
-            return
-        (loop, _, lender), self._hidden = self._hidden, None
-        if loop == self.course.loop and self.since == self.course.step - 1:
-            runtime, have = self._runtime, [False] * dist.get_world_size()
-            data = borrow_inputs(runtime, lender, self.course.step)
-            dist.all_gather_object(have, bool(data))
-            runtime.position.count_afresh()
-            self.numbers.witness(
-                runtime.topology.replica(lender), data * all(have), self.course.step
-            )
+        return self.numbers.for_a_joiner(lends=is_in_a_step and self._is_a_twin_away)
 
     def _prepare(self) -> None:
         if self.is_in_a_loop and self.holds_state and not self._unconfirmed:
             step = math.inf if self.course.ending else self.course.step
-            self._lender.offer(Top(*self._donor.prepare(), step, self.state.needed_late()))
+            self._lender.offer(Top(self._donor.prepare(), step, self.state.needed_late()))
 
     def _forget(self) -> None:
         """The state is about to move on from its snapshot."""
         self._lender.withdraw()
         self._donor.forget()
-        self._digests = {}
 
-    def digest(self, depth: Depth = Depth.WHOLE) -> int:
-        """It is kept until the thread next begins or ends a wait."""
-        if depth and depth not in self._digests:
+    def digest(self) -> int:
+        """Only for a thread that waits, or is about to."""
+        if self._digest is None:
             with self.whole_state():
-                self._digests[depth] = self.state.digest_for_twins(depth == Depth.WHOLE)
-        return self._digests.get(depth, 0)
+                self._digest = int.from_bytes(digests.of_tree(self.state.without_buffers())[:8])
+        return self._digest
 
     def whole_state(self) -> AbstractContextManager[None]:
         """Declares a pass over all of the state, which makes no move while it lasts."""
@@ -197,19 +170,15 @@ class CommitPoint:
         self._confirm()
         while (answer := self._obey(self._runtime.next_order())) is None:
             pass
+        self._digest = None
         self._forget()
         return answer
 
     def _obey(self, order: Order) -> Effect | None:
         match order:
             case effects.Reduce() | effects.Lend() | effects.Align() | effects.Fetch():
-                try:
-                    with suppress(Aborted), self._runtime.position.busy():
-                        return self._work_in_group(order)
-                except RefusalError as refusal:
-                    if not self._meets_new_code:
-                        raise
-                    self._runtime.failed(order.group, refusal)  # until that twin has left
+                with suppress(Aborted), self._runtime.position.busy():
+                    return self._work_in_group(order)
             case effects.Differs():
                 self._note_difference(order)
             case effects.Save():
@@ -219,13 +188,6 @@ class CommitPoint:
             case _:
                 return order
         return None
-
-    @property
-    def _meets_new_code(self) -> bool:
-        """Whether it runs the old, and a twin with the new has joined since the last regroup."""
-        view = self._driver.view
-        joined = {*view.switched, *view.admitted}
-        return not (self._runtime.is_updated or joined.isdisjoint(view.updated))
 
     def _work_in_group(
         self, order: effects.Reduce | effects.Lend | effects.Align | effects.Fetch
@@ -254,21 +216,13 @@ class CommitPoint:
     # Reducing and comparing.
 
     def _reduce(self, order: effects.Reduce, offer: Offer, twins: Twins) -> None:
-        if self.dealer and self.dealer.is_due(order):
-            do_fit, changed = self.dealer.compare(order, twins, offer.place.is_left_out)
-            self.numbers.forget(changed)
-            if not do_fit:
-                anew = Doubt(deals=order.doubt.deals + 1)
-                return self._runtime.tell(self._driver.reduced, order.group, None, 0, anew)
         is_due = order.compare or self.course.is_check_due(self.checkpoint_steps)
-        depth = Depth.WHOLE if self.course.is_check_usual(self.checkpoint_steps) else Depth.SMALL
-        depth = depth if is_due and len(twins.group.ranks) > 1 else Depth.NONE
+        compares = is_due and len(twins.group.ranks) > 1
         self.withheld = None
         if order.doubt.left_out and offer.may_skip:
             self.withheld = Withheld(self.averager.average(twins, offer, int))
-        average = partial(self.averager.average, twins, meanwhile=partial(self.digest, depth))
-        self._average, digest, doubt = self.numbers.reduce(order, offer, twins, depth, average)
-        doubt = doubt.merge(self.dealer.doubt(order.doubt)) if self.dealer else doubt
+        average = partial(self.averager.average, twins, meanwhile=self.digest if compares else int)
+        self._average, digest, doubt = self.numbers.reduce(order, offer, twins, compares, average)
         self._runtime.tell(self._driver.reduced, order.group, digest, self._flags, doubt)
 
     def _align(self, order: effects.Align, twins: Twins) -> None:
@@ -289,49 +243,41 @@ class CommitPoint:
 
     def _note_difference(self, order: effects.Differs) -> None:
         runtime, replicas = self._runtime, ", ".join(map(str, order.replicas))
-        is_odd = runtime.is_updated and runtime.replica in order.replicas
-        if runtime.has_twins_of_other_code and (order.split or is_odd):
-            runtime.halt_rollout("changes the tracked state otherwise than the old code does")
         if not order.split and self.course.note_differing(order.replicas) <= MAX_HEALS_IN_A_ROW:
             if runtime.replica in order.replicas and runtime.shard == 0:
                 runtime.say(
                     f"replica {runtime.replica} differed from its twins after {order.step} steps, "
-                    f"and takes their state{_MAY_LACK * bool(self.since)}"
+                    "and takes their state"
                 )
             return
         keys = self._differing_keys()
-        if self._has_averaged is False:
-            raise RefusalError(
-                f"replicas differ after {order.step} steps, and reduce() has found no gradient to "
-                "average. If a framework keeps them outside .grad, as ZeRO and Megatron do, give "
-                "them to step.reduce(buffers=...), or use firstfault.integrations.megatron"
-            )
         if not keys:
             time.sleep(OTHER_SHARD_S)
         who = "replicas" if order.split else f"replica {replicas} and the rest, again and again,"
-        missed = (
-            "some have missed steps that others ran, so look first for state that the script does "
-            "not track, such as a counter or a limit, and give that to job.track. Also "
-        ) * (len({self.course.since.get(each, 0) for each in self.course.dealt}) > 1)
         raise RefusalError(
-            f"{keys or 'tracked state'} differs between {who} after {order.step} steps; {missed}"
+            f"{', '.join(keys) or 'tracked state'} differs between {who} after {order.step} steps; "
             "change shared state only from shared state, averaged gradients and step.shared, and "
             "give what belongs to one replica to track(..., own=[...]). Give gradients that "
             "are in no .grad to step.reduce(buffers=...)"
         )
 
-    def _differing_keys(self) -> str:
+    def _differing_keys(self) -> list[str]:
         own = digests.by_path(tree := self.state.without_buffers())
         group = self._runtime.latest_group()  # a new one, if the driver means to heal the odd
         if self._twins and self._twins.group.ranks != group.ranks:
-            return ""
+            return []
         group.await_formed()
         try:
             sent = self._twins_in(group).exchange(msgspec.msgpack.encode(own))
         except Aborted:
-            return ""
+            return []
         theirs = [msgspec.msgpack.decode(data, type=dict[str, bytes]) for data in set(sent)]
-        return digests.in_words(digests.differing([own, *theirs]), tree)
+        paths = dict.fromkeys(path for each in (own, *theirs) for path in each)
+        keys = [path for path in paths if len({each.get(path) for each in theirs}) > 1]
+        tensors = snapshot.dense(tree)
+        keys.sort(key=tensors.__contains__)  # a rate or a count is more often the cause
+        more = len(keys) - MAX_NAMED_KEYS
+        return keys[:MAX_NAMED_KEYS] + [f"and {more} more"] * (more > 0)
 
     # Copying.
 
@@ -347,27 +293,19 @@ class CommitPoint:
         )
         pull = Pull(runtime.sender, order.group, fetcher.port, fetcher.key)
         runtime.mesh.send(map(runtime.address, order.donors), pull)
+        late = self.state.needed_late()
         try:
-            is_hidden = Course.decode(fetcher.meet(len(order.donors)).header).hides_copies
-            is_hidden &= (
-                order.lender is not None and runtime.replica not in self._driver.view.switched
-            )
-            late = self.state.needed_late(is_hidden)
             fetched = fetcher.fetch(len(order.donors), self.state.reusable(), late)
         except OSError as error:
             fetcher.close()
             runtime.failed(order.group, error)
             return None
         self._load(fetched)
-        if not self.state.needed_late(is_hidden) >= late & set(
-            map(skeleton.identity, fetched.tensors)
-        ):
+        if not self.state.needed_late() >= late & set(map(skeleton.identity, fetched.tensors)):
             fetcher.finish()  # an optimizer has taken copies of what had not arrived
             self._load(fetched)
         self._arriving.enter_context(self.state.arriving(fetcher.finish))
         before, self.course = self.course, Course.decode(fetched.manifest.header)
-        if before.step != self.course.step or not self.has_trained:
-            self.since = self.course.step
         # What its twins have shared meanwhile has been acted on, and must not come again.
         shared_in, differed = self.course.shared_in, before.differed
         self.metrics = {k: v for k, v in self.metrics.items() if shared_in.get(k, -1) < before.step}
@@ -375,10 +313,7 @@ class CommitPoint:
             self.course.differed[replica] = max(own, self.course.differed.get(replica, own))
         if order.lender is not None:
             lender = runtime.topology.replica(order.lender)
-            self.numbers.take_from(
-                lender, fetcher.beside, self.course.step, self.has_trained, is_hidden
-            )
-            self._hidden = (self.course.loop, self.course.step, order.lender) if is_hidden else None
+            self.numbers.take_from(lender, fetcher.beside, self.course.step, self.has_trained)
         self.has_fetched = self.holds_state = True
         self._unconfirmed = order.group, fetcher
         with self.loading():
@@ -408,16 +343,14 @@ class CommitPoint:
             return self._runtime.failed(group, error)
         finally:
             fetcher.close()
-        if again or self._hidden:  # whatever a load derives from the weights has seen old ones
-            self._load(again or self._snapshot(), is_at_top=bool(again) and not self._offer)
+        if again:
+            self._load(again, is_at_top=not self._offer)
             for buffer, own in zip(self.state.buffers(), buffers, strict=False):
                 buffer.detach().copy_(own)
-        if self._hidden:
-            with self.loading():
-                self.on_load()
         self._runtime.tell(self._driver.fetched, group)
 
     def _load(self, theirs: Snapshot, is_at_top: bool = True) -> None:
+        self._digest = None
         self._forget()
         try:
             with self.loading():

@@ -16,18 +16,17 @@ class Inputs(NamedTuple):
     randomness: Randomness  # at the top of the attempt
     own: bytes  # generators and counts, likewise
     items: list[list[Any]]  # of each stream
-    share: tuple[int, ...] = ()  # in a loop with global batches, where `batch` only names them
 
     def pack(self) -> bytes:
         """Raises `NotPlainError` if an item is of a class that no twin would unpack."""
-        data = snapshot.pack((self.batch, tuple(self.randomness), *self[2:]))
+        data = snapshot.pack((self.batch, tuple(self.randomness), self.own, self.items))
         snapshot.unpack(data)
         return data
 
     @classmethod
     def unpack(cls, data: bytes) -> "Inputs":
-        batch, randomness, *rest = snapshot.unpack(data)
-        return cls(batch, Randomness(*randomness), *rest)
+        batch, randomness, own, items = snapshot.unpack(data)
+        return cls(batch, Randomness(*randomness), own, items)
 
 
 class Repeat(NamedTuple):
@@ -39,5 +38,3 @@ class Repeat(NamedTuple):
     is_witness: bool
     # Called in `reduce()` with the parameters, and whether the script took just the items lent.
     compare: Callable[[Sequence[torch.Tensor], bool], None]
-    is_earlier: bool = False  # its items are another step's, which may have read more or fewer
-    is_a_probe: bool = False  # as in `first_changes`

@@ -11,12 +11,13 @@ from contextlib import ExitStack
 from firstfault.rank.driver.core import RESEND_S
 from firstfault.torch.transport.runtime import Runtime
 
+START_UP_S = 300.0  # at least, for building the model
 WARM_UP_FACTOR = 1.5  # times what the job's own first attempt took, as to compile the model
 AFTERWARDS_S = 86_400.0
 
 
 def start_up_s(runtime: Runtime) -> float:
-    return runtime.job.timing.start_up_s
+    return max(START_UP_S, 2 * runtime.job.timing.resync_s)
 
 
 class Interlude:

@@ -26,10 +26,9 @@ from firstfault.torch.loop import exits
 from firstfault.torch.loop.commit import OTHER_SHARD_S, CommitPoint
 from firstfault.torch.loop.course import Position
 from firstfault.torch.loop.interlude import Interlude, start_up_s
-from firstfault.torch.loop.passes import WarmUp
 from firstfault.torch.loop.start import Start
 from firstfault.torch.loop.step import Step
-from firstfault.torch.loop.steps import Loop, Style
+from firstfault.torch.loop.steps import Loop, WarmUp
 from firstfault.torch.refusal import RefusalError, refusal_behind
 from firstfault.torch.state.streams import Stream
 from firstfault.torch.state.tracked import State, Stateful
@@ -84,7 +83,6 @@ class Passage:
         self._latest: Position | None = None  # loop that the script has asked for
         self._writes: list[int] = []  # before any loop or phase, and as this phase opened
         self._first_writes = 0
-        self._asked_step: int | None = None  # what `job.step` last gave outside a loop
         self._exits, self._no_loop = exits.Exits(), guards.NoLoop(start_up_s(runtime))
         self._refusal: RefusalError | None = None  # it stands, even if the script has caught it
         self._is_astray = False  # the script's lines do not follow from the job's state
@@ -121,7 +119,7 @@ class Passage:
             what = "is called twice" if self._has_phases else "follows a loop that is outside it"
             self._refuse_a_second(f"job.phases {what}")
         self._has_phases, self._first_writes = True, len(self._writes)
-        self._point.state.note_first()
+        self._point.state.setup.note_first()
         skipped: list[object] = []
         try:
             for phase, item in enumerate(items, 1):
@@ -141,15 +139,15 @@ class Passage:
         finally:
             self._phase = 0
 
-    def steps(self, total: int, style: Style) -> Iterator[Step]:
-        loop = self._enter(total, style)
+    def steps(self, total: int, manual: bool) -> Iterator[Step]:
+        loop = self._enter(total, manual)
         try:
             while loop and (step := self._next_step(loop)):
                 self._exits.follow_for(partial(self._leave_on_purpose, loop))
                 yield step
                 self._exits.forget_for()
                 if loop is not self.loop:  # the script has come back to it after a `break`
-                    loop = self._enter(total, style)
+                    loop = self._enter(total, manual)
         except GeneratorExit:
             # Otherwise the script's exit, or its next phase, shows what it meant.
             if loop and loop is self.loop:
@@ -158,10 +156,10 @@ class Passage:
                 self._exits.forget_for()
             raise
 
-    def begin(self, total: int, style: Style) -> Step | None:
+    def begin(self, total: int) -> Step | None:
         """Each attempt of a loop, and then None."""
         if self.loop is None and not (self._latest and self._latest.phase == self._phase):
-            self._enter(total, style)
+            self._enter(total, manual=True)
         return self._next_step(self.loop) if self.loop else None
 
     def note_write(self, path: Path) -> bool:
@@ -171,12 +169,6 @@ class Passage:
             if self.start and self.start.has_written(self._writes):
                 return False
         return self.is_in_step
-
-    def ask_step(self) -> int:
-        if self.loop:
-            return self.loop.passes.number
-        self._asked_step = self._point.course.step
-        return self.start.step(self._phase) if self.start else self._asked_step
 
     @property
     def is_in_step(self) -> bool:
@@ -211,7 +203,7 @@ class Passage:
         with self._refusing():
             raise RefusalError(f"{what}, {_ONE_LOOP_EACH}")
 
-    def _enter(self, total: int, style: Style) -> Loop | None:
+    def _enter(self, total: int, manual: bool) -> Loop | None:
         self.check_is_tracking()
         if self._latest and self._latest.phase == self._phase != 0:
             self._refuse_a_second("the script has two loops in one phase")
@@ -222,8 +214,7 @@ class Passage:
             point, start = self._point, self.start
             total = start.total(self._phase, total) if start else total
             item = self._item if self._phase and type(self._item) is int else None
-            first = self._asked_step if self._asked_step == point.course.step else None
-            self._latest = position = Position(self._phase, item, total, tuple(self._writes), first)
+            self._latest = position = Position(self._phase, item, total, tuple(self._writes))
             self._no_loop.end()
             if start and not (self._runtime.driver.restores or start.is_again(self._phase)):
                 self._follow_out(start)
@@ -233,10 +224,10 @@ class Passage:
                 start.go_past(self._phase)
                 return None
             if start:
-                return self._open_first(start, position, style)
+                return self._open_first(start, position, manual)
             point.course.enter(position)
             point.show()
-            return self._open(style)
+            return self._open(manual)
 
     def _check_way_here(self) -> None:
         state, left, self._left = self._point.state, self._left, None
@@ -253,31 +244,31 @@ class Passage:
         if moved := state.own.moved():
             raise own_state.moved_outside(moved, is_between_loops=left is not None)
         state.own.find_readers()
-        state.note_first()
+        state.setup.note_first()
         state.setup.note_flags(state.parameters())
         state.setup.find_schedulers()
 
-    def _open_first(self, start: Start, position: Position, style: Style) -> Loop:
+    def _open_first(self, start: Start, position: Position, manual: bool) -> Loop:
         ending = start.ending(position.phase)
         start.begin(position)
         self.start, self._is_cold = None, not (self._point.holds_state or start.warm_up)
-        loop = self._open(style, start.warm_up)
+        loop = self._open(manual, start.warm_up)
         loop.ending, loop.is_over, self._point.is_stopped = ending, bool(ending), ending == "stop"
         return loop
 
-    def _open(self, style: Style, warm_up: WarmUp | None = None) -> Loop:
+    def _open(self, manual: bool, warm_up: WarmUp | None = None) -> Loop:
         point = self._point
         self._pause.end()
         place = Place(point.course.loop, point.course.phase)
-        loop = Loop(self._runtime, point, self._checkpoints, self._exits, place, style, warm_up)
-        self.loop, point.save, point.is_in_a_loop = loop, loop.saves.save, True
+        loop = Loop(self._runtime, point, self._checkpoints, self._exits, place, manual, warm_up)
+        self.loop, point.save, point.is_in_a_loop = loop, loop.save, True
         loop.guards.begin()
         return loop
 
     def _follow_out(self, start: Start) -> None:
         """A new process has gone past the job's loop, as by `job.step`. The job waits for it."""
         course, start.warm_up = self._point.course, None
-        loop = self._open_first(start, Position(course.phase, None, course.total, ()), Style())
+        loop = self._open_first(start, Position(course.phase, None, course.total, ()), manual=True)
         if loop.begin():
             raise start.lost()
         self._leave()
@@ -325,7 +316,7 @@ class Passage:
         if self._is_astray:
             return
         self._unsaved, self._left = "", loop
-        if not loop.saves.is_saved():
+        if not loop.is_saved():
             why = (
                 self._checkpoints.trouble
                 or f"step {point.course.step} was not saved by every writer"
@@ -386,7 +377,7 @@ class Passage:
                     self._refusal = late
             in_loop = self.loop.refusal if self.loop else None
             if refusal := self._refusal or in_loop or refusal_behind(exits.uncaught()):
-                self._runtime.refuse(str(refusal))
+                self._runtime.position.publish(refusal=str(refusal))
         finally:
             self._pause.stop_watching()
             self._checkpoints.close()

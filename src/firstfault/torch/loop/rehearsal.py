@@ -50,7 +50,7 @@ class Rehearsal:
             self._bring_on_faults(step.number, at)
         self._await_replacement()
         if at == ROUND_STEPS - 1:
-            loop.passes.stop()
+            loop.stop()
 
     def at_exit(self) -> None:
         """An error ends a rehearsal as a refusal would, where a job would try other hosts."""
@@ -69,7 +69,7 @@ class Rehearsal:
             self._scratch.note(Event.UNVERIFIED, why)
         if self._is_resuming:
             self._scratch.note(Event.RESUMED)
-        if not runtime.driver.restores and runtime.ties.replica in last.members:
+        if not runtime.driver.restores and runtime.replica in last.members:
             self._scratch.note(Event.REJOINED)
 
     def _bring_on_faults(self, number: int, at: int) -> None:

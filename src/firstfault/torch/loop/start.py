@@ -9,28 +9,28 @@ script may have other totals, and more phases or fewer.
 """
 
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
-from itertools import count, cycle
+from itertools import count
+from typing import BinaryIO
 
 import msgspec
 import torch
 from msgspec.structs import replace
 
+from firstfault.rank.disk import Stream
 from firstfault.rank.driver import effects
-from firstfault.torch.checkpoints.origin import Foreign, Origin
+from firstfault.torch import skeleton
 from firstfault.torch.checkpoints.saving import Checkpoints
-from firstfault.torch.checks.resume import NextStep, Resume, say_unverified
-from firstfault.torch.loop import successor
+from firstfault.torch.checks.resume import NextStep, Resume
 from firstfault.torch.loop.commit import CommitPoint
 from firstfault.torch.loop.course import FORMAT, Course, Ending, Position
-from firstfault.torch.loop.passes import WarmUp
-from firstfault.torch.loop.totals import ResumedStep
+from firstfault.torch.loop.steps import WarmUp
 from firstfault.torch.refusal import RefusalError
+from firstfault.torch.state.tracked import read_course
 from firstfault.torch.transport import lending
 from firstfault.torch.transport.groups import Needs
 from firstfault.torch.transport.runtime import Runtime
-from firstfault.torch.transport.self_test import SelfTest
 from firstfault.torch.transport.world import World
 
 _MISFITS = RuntimeError, ValueError, KeyError, TypeError, IndexError
@@ -45,8 +45,7 @@ class Start:
         self._names = (f"start {number}" for number in count())  # for what its ranks agree on
         self._loaded: bytes | None = None  # a digest of the state as the checkpoint gave it
         self._fits = self.has_checkpoint = self._is_rerun = self._lacks_a_loop = False
-        self._own_misfit, self._for_a_witness = "", b""
-        self._next_phase: int | None = 0  # as in `StartFrom`
+        self._own_misfit = ""
         self.warm_up: WarmUp | None = None
         self.knows_replicas = False  # the script has asked how many there are
         # Each rank has gone by the view at its own start, and the replica may have sat out between.
@@ -54,18 +53,13 @@ class Start:
         if self._driver.restores:
             view = self._driver.view
             with checkpoints.on_storage():
-                checkpoints.find_origin(view)
+                self._step = checkpoints.first_step(view)
                 checkpoints.read(view, self._read_course)
             self._is_rerun = checkpoints.is_rerun
             course = point.course
-            course.lead, course.differed, course.since = 0, {}, {}
-            course.generation = runtime.sender.generation
-            # Otherwise the next step is dealt as it was, so that its kept mean is of those batches.
-            if self._is_rerun or course.replicas != runtime.first_size:
-                course.dealt = tuple(range(runtime.size))
+            course.dealt, course.lead, course.differed = tuple(range(runtime.job.dp)), 0, {}
         else:
             point.course = Course.decode(world.agree("course", runtime.ask_a_twin().encode()))
-        self._resumed = ResumedStep(point.course.step)
 
     # In `track`.
 
@@ -76,40 +70,16 @@ class Start:
             self._read(self._read_if_it_fits)
         else:
             self._borrow()
-        if not (has_loaded_own or self._prepare_without_own()):
+        if not has_loaded_own:
             self._resume_own()
         if self.has_checkpoint or not self._driver.restores:
             self._point.on_load()
-        if self._point.course.ending:  # the script may go past that loop
-            self._point.state.attributes.restore()
 
-    def _prepare_without_own(self) -> bool:
-        """Whether it is a prepared process that can. If not, the job has its own state by now."""
-        point, replica = self._point, self._runtime.replica
-        if not self._driver.is_prepared:
-            return False
-        course, own = point.course, point.state.own
-        items = successor.items_to_warm_up_on(own, self._for_a_witness)
-        if self._all_say(items is not None and not course.ending):
-            own.load(b"")
-            for stream, lent in zip(own.streams, items or (), strict=True):
-                stream.stand_ins = cycle(lent)
-            self.warm_up = WarmUp(course.step, course.deal({replica})[replica])
-            successor.give_up_after(course.loop, self._runtime)
-            return True
-        for stream in own.streams:
-            stream.stand_ins = None
-        self._runtime.await_plan()
-        self._borrow()
-        while replica in point.course.dealt and not point.course.ending:  # it may count once more
-            self._borrow(point.course.step + 1)
-        return False
-
-    def _borrow(self, step: int = 0) -> None:
+    def _borrow(self) -> None:
         """A replica's ranks must take the same branches, so they need the state of one step."""
-        point = self._point
+        point, step = self._point, 0
         for margin in count(2):
-            copy, self._for_a_witness = lending.borrow(self._runtime, step, point.state.reusable())
+            copy = lending.borrow(self._runtime, step, point.state.reusable())
             point.course = course = Course.decode(copy.manifest.header)
             ours = course.step, course.loop, course.ending
             first = msgspec.msgpack.decode(self._agree(msgspec.msgpack.encode(ours)))
@@ -148,15 +118,10 @@ class Start:
     def phase(self) -> int:
         """The job's. A rerun may have put its loops in phases only now, one in each."""
         course = self._point.course
-        return self._next_phase or course.phase or course.loop * self._is_rerun
+        return course.phase or course.loop * self._is_rerun
 
     def go_past(self, phase: int) -> None:
         """A loop whose total is behind the job. Format 1 does not say which loop it was in."""
-        if self._next_phase:
-            raise RefusalError(
-                f"StartFrom has next_phase={self._next_phase}, but that phase ends before step "
-                f"{self._point.course.step}; count the phases from 1"
-            )
         if self._lacks_a_loop and phase:
             self._point.course.loop = phase + 1
 
@@ -177,23 +142,10 @@ class Start:
     def is_again(self, phase: int) -> bool:
         """Whether a loop in that phase is the one that the job is in."""
         course = self._point.course
-        if self._next_phase:
-            return False
         return course.loop > 0 and (phase == self.phase or (self._is_rerun and not phase))
 
-    def step(self, phase: int) -> int:
-        """For the script. A lone loop that had ended, and is counted anew, is to go on."""
-        course = self._point.course
-        is_open = phase in (course.phase, self.phase) and (phase or course.step < course.total)
-        may_recount = self._is_rerun and course.counted_from is not None
-        return self._resumed if may_recount and is_open else course.step
-
     def total(self, phase: int, total: int) -> int:
-        course = self._point.course
-        length = course.total - (course.counted_from or 0)
-        is_recounted = total > course.total and self._resumed.has_counted(length, total)
-        stands = self.is_again(phase) and (is_recounted or not self._is_rerun)
-        return course.total if stands else total
+        return self._point.course.total if self.is_again(phase) and not self._is_rerun else total
 
     def ending(self, phase: int) -> Ending | None:
         """How this same job has left that loop. A rerun goes on as if it had not."""
@@ -223,20 +175,14 @@ class Start:
         point, driver = self._point, self._driver
         if self._own_misfit:
             raise RefusalError(f"the job's state does not fit this script: {self._own_misfit}")
-        self._check_place_is_known(position)
         self._check_replicas()
-        self._check_size()
-        self._checkpoints.can_skip = self._runtime.ties.size == 1 and not self._reads_own_data()
         is_again = self.is_again(position.phase)
         if self.has_checkpoint or not driver.restores:
             self._undo_the_way_here(is_again)
-        if is_again:
-            point.state.attributes.restore(overwrites=False)
-        else:
-            point.state.attributes.forget()
         self._checkpoints.close_origin()
+        size = sum(skeleton.local(each).nbytes for each in point.state.parameters())
         gpus = sorted(point.state.devices(), key=str) if self._world.reduces_over_nccl else []
-        self._runtime.needs = Needs(gpus[0] if gpus else None, SelfTest(self._note_nccl_failure))
+        self._runtime.needs = Needs(size, gpus[0] if gpus else None)
         point.pass_moment()
         if driver.restores:
             self._enter(position, is_again)
@@ -250,12 +196,6 @@ class Start:
             while driver.is_overtaken:  # by the ends of loops that it has skipped
                 point.leave()
 
-    def _note_nccl_failure(self, reason: str) -> None:
-        runtime = self._runtime
-        runtime.position.publish(nccl_failure=reason)
-        if runtime.sender.rank == 0:
-            runtime.say(f"gradients go through host memory, since NCCL failed its test: {reason}")
-
     def _undo_the_way_here(self, is_again: bool) -> None:
         """Unless it has gone on to a later loop, whose lines have run for the first time."""
         point = self._point
@@ -263,7 +203,7 @@ class Start:
             return point.state.setup.restore_the_rest()
         point.metrics = {}
         if self.has_checkpoint and self._loaded != self._digest():
-            self._read(lambda origin: origin.load(point.state, True))
+            self._read(point.state.read)
             point.on_load()
         return None
 
@@ -274,58 +214,25 @@ class Start:
         point.is_to_stop |= course.is_to_stop and is_again and not course.ending
         course = point.course = replace(course, shared={}, is_to_stop=False)
         course.enter(position, is_again)
-        course.replicas = self._runtime.first_size
-        if rollback := self._checkpoints.rollback:  # whose next step is not to be as it was
-            course.skip(rollback.skips)
-        elif self.has_checkpoint and not self._checkpoints.is_of_other_code:
+        course.replicas = self._runtime.job.dp
+        if self.has_checkpoint:
             self._expect_next_step()
-        runtime, view = self._runtime, self._driver.view
-        if not runtime.shard and view.members(runtime.job)[:1] == [runtime.replica]:
-            with self._checkpoints.on_storage():
-                self._checkpoints.list_kept(view)
         point.holds_state = point.has_trained = point.is_in_a_loop = True
         point.show()
 
     def _expect_next_step(self) -> None:
         runtime, course = self._runtime, self._point.course
         kept = NextStep.decode(self._checkpoints.next_after_origin())
-        is_due = kept is not None and kept.step == course.step  # perhaps in the next loop
+        is_due = kept is not None and (kept.loop, kept.step) == (course.loop, course.step)
         writer = self._agree(str(kept and kept.replica).encode())
         if self._all_say(is_due and writer == str(kept and kept.replica).encode()) and kept:
-            if kept.replica == runtime.replica and not (self._is_rerun and runtime.is_single):
+            if kept.replica == runtime.replica:
                 self._point.numbers.resume = Resume(kept, self._is_rerun)
-        elif not self._is_rerun:
-            why = f"its checkpoint has no record of step {course.step} to compare that with"
-            runtime.position.publish(unverified=why)
-            if runtime.sender.rank == 0:
-                say_unverified(runtime, why)
-        elif runtime.sender.rank == 0 and course.step < course.total and not runtime.is_single:
+        elif runtime.sender.rank == 0 and course.step < course.total and runtime.job.dp > 1:
             runtime.say(f"the checkpoint has no record of step {course.step} to compare it with")
 
-    def _reads_own_data(self) -> bool:
-        own = self._point.state.own
-        return bool(own.streams or own.bare)
-
-    def _check_size(self) -> None:
-        """A job that is started again keeps its size, and its script may be another by then."""
-        runtime = self._runtime
-        if runtime.size != runtime.first_size and self._reads_own_data():
-            raise RefusalError(
-                "the job has been resized, so data that is divided by job.replicas would be "
-                "repeated and skipped; give `firstfault start` the job's file, or use step.batch"
-            )
-
-    def _check_place_is_known(self, position: Position) -> None:
-        phase, step = position.phase, self._point.course.step
-        if self._next_phase is None and phase and position.total == step:
-            raise RefusalError(
-                f"start_from is of step {step}, at which phase {phase} ends, and does not say "
-                f"whether the lines after that loop had run; give StartFrom next_phase={phase + 1} "
-                "if they had, or next_phase=0 if it was saved in the loop"
-            )
-
     def _check_replicas(self) -> None:
-        course, now = self._point.course, self._runtime.first_size
+        course, now = self._point.course, self._runtime.job.dp
         before = course.replicas or max(course.own, default=-1) + 1
         has_a_place = any(not isinstance(o, torch.Generator) for o in self._point.state.own.objects)
         if course.own and before != now and has_a_place and self.knows_replicas:
@@ -343,20 +250,19 @@ class Start:
     def _all_say(self, is_so: bool) -> bool:
         return self._world.all_say(next(self._names), is_so)
 
-    def _read(self, read: Callable[[Origin], object]) -> None:
+    def _read(self, read: Stream) -> None:
         if self.has_checkpoint:
             self._point.state.settle()  # a device that hangs is no slow storage
             with self._checkpoints.on_storage():
                 self._checkpoints.read(self._driver.view, read)
 
-    def _read_course(self, origin: Origin) -> None:
-        course, self.has_checkpoint = origin.course(), True
-        self._next_phase = origin.next_phase if isinstance(origin, Foreign) else 0
+    def _read_course(self, file: BinaryIO) -> None:
+        course, self.has_checkpoint = read_course(file, self._step), True
         self._point.course, self._lacks_a_loop = replace(course, format=FORMAT), course.format == 1
 
-    def _read_if_it_fits(self, origin: Origin) -> None:
+    def _read_if_it_fits(self, file: BinaryIO) -> None:
         with suppress(*_MISFITS):
-            if not origin.load(self._point.state, is_final=False):
+            if not self._point.state.read(file, is_final=False):
                 self._loaded = self._digest()
             self._fits = True
 

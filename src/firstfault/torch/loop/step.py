@@ -1,14 +1,9 @@
 """One attempt at a step, as the script sees it."""
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from itertools import chain
+from collections.abc import Callable, Iterable, Sequence
 from types import TracebackType
-from typing import Any
 
 import torch
-
-from firstfault.torch.loop.work import Work, unfinished
-from firstfault.torch.refusal import RefusalError
 
 
 class Interrupted(Exception):
@@ -17,103 +12,41 @@ class Interrupted(Exception):
     __module__ = "firstfault.torch"
 
 
-class _Members(tuple[int, ...]):
-    """A witness is not among them, but has the place of the twin whose batch it has read."""
-
-    place_of: dict[int, int]
-
-    def index(self, replica: Any, *bounds: Any) -> int:
-        return (
-            self.place_of[replica] if replica in self.place_of else super().index(replica, *bounds)
-        )
-
-    def __reduce__(self) -> tuple[type, tuple[tuple[int, ...]]]:
-        """That is the only kind of tuple that a load of plain data will build by name."""
-        return torch.Size, (tuple(self),)
-
-
 class Step:
     def __init__(
         self,
         number: int,
         batch: int,
-        batches: dict[int, Any],
+        batches: dict[int, int],
         begin: Callable[[], None],
-        reduce: Callable[["Step", Sequence[torch.Tensor], Sequence[torch.Tensor]], None],
+        reduce: Callable[["Step", Sequence[torch.Tensor]], None],
         conclude: Callable[["Step", BaseException | None], None],
-        work: Work | None = None,
     ) -> None:
-        self._work, self._is_entered = work, False
-        self._share = () if work is None else work.ahead
         self._begin, self._reduce, self._conclude = begin, reduce, conclude
         self.number = number  # steps applied before it
         self.batches = batches  # each member's. Until `reduce` returns, those that were dealt
-        self._batch, self.batch_was_asked_for = batch, work is not None
+        self._batch, self.batch_was_asked_for = batch, False
         self.shared: dict[str, float] = {}  # after `reduce`, the mean of each shared metric
-        self.left_out: int | None = None  # this replica, if its gradient has not counted
         self.is_warm_up = False
-        self.is_a_check = False  # so it will be dropped
         self.reduced = self.dropped = self.ended = self.committed = False
 
     @property
     def batch(self) -> int:
         """The number of the batch that this replica is to read."""
         self.batch_was_asked_for = True
-        if self._work is not None:
-            if self._work.batch is None:
-                raise unfinished()
-            return self._work.batch
         return self._batch
 
     @property
-    def share(self) -> tuple[int, ...]:
-        """The batches that `work` begins with."""
-        if self._work is not None:
-            self._work.knows_its_end = True
-        return self._share
-
-    @property
     def members(self) -> tuple[int, ...]:
-        if self.left_out is None:
-            return tuple(self.batches)
-        places = (at for at, each in enumerate(self.batches.values()) if each == self._batch)
-        (members := _Members(self.batches)).place_of = {self.left_out: next(places, 0)}
-        return members
+        return tuple(self.batches)
 
-    @property
-    def work(self) -> Iterator[int]:
-        """This replica's part of the global batches. When it ends, the step has been reduced."""
-        return chain.from_iterable(self.rounds())
-
-    def rounds(
-        self, buffers: Iterable[torch.Tensor] = (), sums: Iterable[torch.Tensor] = ()
-    ) -> Iterator[Work]:
-        """The same in parts, each of which has a length. A second comes only after a fault."""
-        if (work := self._work) is None:
-            raise RefusalError("step.work needs job.steps(total, global_batches=N)")
-        tensors = _listed(buffers), _listed(sums)
-        work.begin(*tensors)
-        while not (self.reduced or self.dropped):
-            work.begin_round()
-            yield work
-            work.end_round()
-            if not work.rounds:
-                self._reduce(self, *tensors)
-        if self.dropped and self._is_entered:
-            raise Interrupted
-
-    def reduce(
-        self, buffers: Iterable[torch.Tensor] = (), sums: Iterable[torch.Tensor] = ()
-    ) -> None:
+    def reduce(self, buffers: Iterable[torch.Tensor] = ()) -> None:
         """Averages the gradients over the replicas, and returns once the step is decided.
 
-        `buffers` hold gradients that are in no `.grad`, and are averaged in place. `sums` are
-        small tensors, such as counts, and are added up in place over the same replicas.
+        `buffers` hold gradients that are in no `.grad`, and are averaged in place.
         """
         if not (self.reduced or self.dropped):
-            if self._work is not None:
-                raise unfinished()
-            self._reduce(self, _listed(buffers), _listed(sums))
+            self._reduce(self, list(buffers))
         if self.dropped:
             raise Interrupted
 
@@ -124,7 +57,6 @@ class Step:
 
     def __enter__(self) -> "Step":
         self._begin()
-        self._is_entered = True
         return self
 
     def __exit__(
@@ -132,12 +64,3 @@ class Step:
     ) -> bool:
         self.end(error)
         return isinstance(error, Interrupted)
-
-
-def _listed(tensors: Iterable[torch.Tensor]) -> list[torch.Tensor]:
-    listed = [tensors] if isinstance(tensors, torch.Tensor) else list(tensors)
-    for each in listed:
-        if not isinstance(each, torch.Tensor) or each.layout != torch.strided:
-            what = each.layout if isinstance(each, torch.Tensor) else type(each).__name__
-            raise RefusalError(f"reduce() works in place on dense tensors, and was given {what}")
-    return listed

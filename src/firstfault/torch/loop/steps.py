@@ -10,36 +10,70 @@ in. A loop ends only with every replica that has processes, as it would under DD
 """
 
 import copy
-from collections.abc import Sequence
-from typing import NamedTuple, NoReturn
+import time
+from collections import OrderedDict, deque
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import AbstractContextManager, nullcontext
+from enum import IntFlag
+from functools import partial
+from typing import NamedTuple, NoReturn, TypeVar
 
 import torch
+from msgspec.structs import replace
 
 from firstfault.agent.core.contract import METRIC_PREFIX
+from firstfault.job.view import Checkpoint
 from firstfault.rank.driver import effects
 from firstfault.torch import skeleton
 from firstfault.torch.checkpoints.saving import Checkpoints
-from firstfault.torch.checks import averages, own_state
-from firstfault.torch.checks.updates import Updates
-from firstfault.torch.loop import outcome
+from firstfault.torch.checks import own_state
+from firstfault.torch.checks.clipping import Probes
+from firstfault.torch.checks.guards import Guards
+from firstfault.torch.checks.same_data import SameData
 from firstfault.torch.loop.automatic import Automatic
 from firstfault.torch.loop.commit import CommitPoint
-from firstfault.torch.loop.course import Ending
+from firstfault.torch.loop.course import FIRST_CHECKS, Ending
 from firstfault.torch.loop.exits import Exits
-from firstfault.torch.loop.passes import Ask, Passes, WarmUp
-from firstfault.torch.loop.saves import Saves
+from firstfault.torch.loop.inputs import Inputs, Repeat
 from firstfault.torch.loop.step import Step
-from firstfault.torch.loop.work import GlobalBatches, unfinished
 from firstfault.torch.refusal import RefusalError, refusal_behind
-from firstfault.torch.transport.averaging import Average, Place
+from firstfault.torch.state import digests
+from firstfault.torch.state.randomness import Randomness
+from firstfault.torch.transport.averaging import Average, Offer, Place
 from firstfault.torch.transport.runtime import Runtime
 
+K = TypeVar("K")
+V = TypeVar("V")
 
-class Style(NamedTuple):
-    """How the script has asked for a loop."""
 
-    is_manual: bool = True
-    batches: GlobalBatches | None = None
+class Ask(IntFlag):
+    """What any rank may ask of all, with its vote on a step."""
+
+    STOP = 1
+    REFUSE = 2
+
+
+class WarmUp(NamedTuple):
+    """The step and the batch that a new process warms up on."""
+
+    number: int
+    batch: int
+    all_say: Callable[[bool], bool] | None = None  # of its replica's ranks, if it replays a batch
+
+
+class _OrEarlier(dict[K, V]):
+    """A line that counts on a key can read it: a metric in a warm-up, or a witness's batch."""
+
+    def __init__(self, present: dict[K, V], earlier: dict[K, V]) -> None:
+        super().__init__(present)
+        self._earlier = earlier
+
+    def __missing__(self, key: K) -> V:
+        return self._earlier[key]
+
+    def __reduce__(self) -> tuple[type, tuple[()], None, None, Iterator[tuple[K, V]]]:
+        """The script may keep it in its state, which must be plain."""
+        return OrderedDict, (), None, None, iter(self.items())
 
 
 class Loop:
@@ -50,21 +84,26 @@ class Loop:
         checkpoints: Checkpoints,
         exits: Exits,
         place: Place,
-        style: Style,
+        manual: bool,
         warm_up: WarmUp | None = None,
     ) -> None:
         self._runtime, self._driver, self._point = runtime, runtime.driver, point
         self._checkpoints, self._state, self._exits = checkpoints, point.state, exits
         self.place, self._warm_up = place, warm_up
-        self._automatic = None if style.is_manual else Automatic(self._state)
-        self.passes = Passes(runtime, point, place, self._automatic, style.batches)
-        self.guards = self.passes.guards
-        self.saves = Saves(runtime, point, checkpoints, self.passes)
-        self._updates = Updates(runtime, point, checkpoints)
-        self._averages = averages.Averages(self._state)
+        self._automatic = None if manual else Automatic(self._state)
+        self._probes = Probes(trusts_small_tensors=runtime.topology.shards == 1)
+        self.guards = Guards(self._state, self._probes, self._automatic, self._on_gradient)
+        self._in_hand = own_state.InHand(self._state.own, is_on=point.holds_state)
+        self.repeats: deque[Repeat] = deque()  # to run before the replica's own next batch
+        self._step: Step | None = None  # the latest attempt
+        self._repeat: Repeat | None = None  # that it is
+        self._batch, self._randomness = 0, Randomness.now()  # the replica's own, at its top
+        self._metrics: dict[str, float] = {}  # shared within it
+        self._asks = Ask(0)  # likewise
         self._has_failed = False  # its block raised
         self._is_torn = False  # from an offer until its answer has been acted on in full
-        self._first_step = point.course.step
+        self._first_step, self._attempts, self._began_s = point.course.step, 0, 0.0
+        self._is_own_in_doubt = True  # a bare object may be ahead of the job
         self.is_over = False  # the job has left this loop, or has decided to
         self.ending: Ending | None = None  # how, if this process has taken part in that
         self.objection: RefusalError | None = None  # for which all are to leave it, and save
@@ -73,14 +112,12 @@ class Loop:
     # Beginning an attempt.
 
     def begin(self) -> Step | None:
-        point, state, last = self._point, self._state, self.passes.step
+        point, state, last = self._point, self._state, self._step
         if last and not last.ended:
             raise RefusalError("put the body of the training loop inside `with step:`")
         self._finish_attempt()
         if last:
             self.guards.loaders.after_attempt(last.batch_was_asked_for)
-        if last and last.committed:
-            self._look_for_untracked_state()
         if moved := state.own.moved() if last and last.committed else []:
             self.objection = self.objection or own_state.moved_outside(moved, False)
             state.own.keep()
@@ -90,18 +127,16 @@ class Loop:
             return None
         if point.holds_state:
             self._come_to_top(is_after_a_step=bool(last and last.committed))
-        return self.passes.begin(self._warm_up, (self._exits.look_away, self._reduce, self._end))
-
-    def _look_for_untracked_state(self) -> None:
-        point, step = self._point, self._point.course.step
-        self._updates.look()
-        is_due = averages.is_due(step, self._first_step, point.course.loop, point.checkpoint_steps)
-        if is_due and point.course.lead == self._runtime.replica:
-            with point.whole_state():
-                self.objection = self.objection or self._averages.look(step)
+        self._prepare_passes()
+        self._runtime.position.begin_passes()
+        self._began_s, self._metrics, self._asks = time.monotonic(), {}, Ask(0)
+        self._step = self._deal()
+        self._in_hand.begin()
+        state.own.open()
+        return self._step
 
     def _replays_again(self) -> bool:
-        all_say = self._warm_up.all_say if self._warm_up and self.passes.attempts == 1 else None
+        all_say = self._warm_up.all_say if self._warm_up and self._attempts == 1 else None
         if all_say is None or all_say(not self._state.own.is_ahead):
             return False
         self._state.own.replay_again()
@@ -119,101 +154,248 @@ class Loop:
 
     def _come_to_top(self, is_after_a_step: bool) -> None:
         point, own = self._point, self._state.own
-        if self.passes.is_own_in_doubt and own.is_ahead:
+        if self._is_own_in_doubt and own.is_ahead:
             self._runtime.restart(
                 f"its {type(own.bare[0]).__name__} in own= has moved in an attempt that did not "
                 "count, and cannot be set back; job.stream(loader) would spare it that"
             )
-        self.passes.is_own_in_doubt = False
+        self._is_own_in_doubt = False
         number = point.course.step
-        self._state.reshard()
         if is_after_a_step and (
             number % point.checkpoint_steps == 0 or number == point.course.save_at
         ):
             self._checkpoints.note_waiting(self._driver.view, number, point.metrics)
-            self.saves.share(is_last=False)
+        self._state.reshard()
         for order in self._runtime.take_orders(effects.Save):
-            self.saves.save(order.step, is_last=False)
+            self.save(order.step, is_last=False)
+
+    def _prepare_passes(self) -> None:
+        point, state = self._point, self._state
+        state.reshard()
+        parameters = state.parameters()
+        if self._automatic:
+            self._automatic.check_schedules()
+            for parameter in parameters:
+                parameter.grad = None
+        self.guards.watch(parameters)
+        state.setup.note_flags(parameters)
+        self._attempts += 1
+        with self._looking_at_weights():
+            state.mark(by_content=self._attempts == 1)
+        self._randomness = Randomness.now(state.devices())
+        if point.holds_state:
+            self._batch = self._dealt()[self._runtime.replica]
+            point.numbers.at_top(self, state, point.course.loop, point.course.step)
+            point.prepare_to_serve()
+            self._repeat = self.repeats.popleft() if self.repeats else None
+            point.averager.expect(() if self._repeat else parameters)
+
+    def _dealt(self) -> dict[int, int]:
+        course = self._point.course
+        return course.deal({*course.dealt, self._runtime.replica})
+
+    def _deal(self) -> Step:
+        calls = self._exits.look_away, self._reduce, self._end
+        if self._warm_up and not self._point.holds_state:
+            number, batch, _ = self._warm_up
+            (step := Step(number, batch, {self._runtime.replica: batch}, *calls)).is_warm_up = True
+            return step
+        batch = self._batch
+        if self._repeat:
+            batch, randomness, own, items = Inputs.unpack(self._repeat.inputs)
+            randomness.restore(self._state.devices())
+            self._state.own.borrow(own, items)
+        return Step(self._point.course.step, batch, self._dealt(), *calls)
+
+    # Within it.
+
+    @property
+    def unrepeatable(self) -> str:
+        """Why no twin can repeat this replica's batches, nor any attempt be dropped for a check."""
+        names = [type(each).__name__ for each in self._state.own.bare]
+        return f"{names[0]} is in own= by itself, and not through job.stream" if names else ""
+
+    @property
+    def step(self) -> int:
+        """As the script is to see it. A warm-up that replays a batch must read just as that did."""
+        step = self._step
+        return (
+            step.number if step and step.is_warm_up and self._is_open else self._point.course.step
+        )
+
+    @property
+    def shared(self) -> dict[str, float]:
+        """In the latest attempt."""
+        return self._metrics
+
+    def inputs(self) -> Inputs:
+        """Of the attempt whose passes have ended, or at a top, of the one about to begin."""
+        own = self._state.own
+        items = [each.taken() if self._step else each.ahead() for each in own.streams]
+        return Inputs(self._batch, self._randomness, own.at_top(), items)
+
+    def share(self, metrics: dict[str, float]) -> None:
+        """What is shared between attempts waits for one that counts."""
+        if self._is_open:
+            self._metrics |= metrics
+        elif self._point.holds_state:  # a warm-up's lines have run on other weights
+            self._point.metrics |= metrics
+
+    def stop(self) -> None:
+        if self._is_open:
+            self._asks |= Ask.STOP
+        elif self._point.holds_state:
+            self._point.is_to_stop = True
+
+    @property
+    def _is_open(self) -> bool:
+        return self._is_in_passes and not (self._step and self._step.ended)
+
+    @property
+    def _is_in_passes(self) -> bool:
+        return self._step is not None and not (self._step.reduced or self._step.dropped)
+
+    def _looking_at_weights(self) -> AbstractContextManager[None]:
+        """A loop's first attempt hashes them, to learn which its passes change."""
+        return self._point.whole_state() if self._attempts == 1 else nullcontext()
+
+    def _on_gradient(self, parameter: torch.Tensor) -> None:
+        self._runtime.position.tick()
+        if self._is_open:
+            self._point.averager.after_backward(parameter)
 
     # Reducing.
 
-    def _reduce(
-        self, step: Step, buffers: Sequence[torch.Tensor] = (), sums: Sequence[torch.Tensor] = ()
-    ) -> None:
+    def _reduce(self, step: Step, buffers: Sequence[torch.Tensor] = ()) -> None:
         point, state = self._point, self._state
         if step.ended and not self._automatic:
             raise RefusalError("call step.reduce() inside `with step:`")
-        ran_backward = self.passes.end()
+        ran_backward = self._end_passes()
         own, parameters = state.own.close(), [*state.parameters(), *state.carriers(buffers)]
-        state.sums = [skeleton.local(each).detach() for each in dict.fromkeys(sums)]
         if step.is_warm_up:
-            return self.passes.end_warm_up(step)
-        if repeat := self.passes.repeat:
-            self.passes.end_repeat(repeat, parameters)
+            means, own_metrics = point.course.shared_last, point.metrics | self._metrics
+            shared = {name: means.get(name, value) for name, value in own_metrics.items()}
+            step.shared, step.reduced = _OrEarlier(shared, means), True
+            self.guards.close_passes(counts=True)
+            return self._put_back_inputs()
+        if repeat := self._repeat:
+            if not repeat.is_witness and any(each.was_passed_over for each in state.own.streams):
+                raise RefusalError(
+                    "an attempt that was run again read nothing from its stream, so the script "
+                    "keeps items between steps, as a generator that packs or splits them does, and "
+                    "a fault would lose those; do that inside the loader that job.stream is given"
+                )
+            repeat.compare(parameters, all(each.took_what_was_lent for each in state.own.streams))
+            self._put_back_inputs()
             if not repeat.is_witness:
                 step.dropped = True
                 return state.rewind()
+            _leave_out(parameters)
         else:
-            self.objection = self.objection or self.passes.in_hand.end(step.number)
-            self.passes.leftovers.end(parameters)
-            self.passes.unreduced.end()
-        offer = self.passes.offer(step, parameters, b"" if repeat else own)
-        asks = (Ask(0) if repeat else self.passes.asks) | Ask.STOP * point.is_to_stop
-        asks |= Ask.OWN_MEAN * (not self._updates.can_apply) | self.passes.asks_of_the_next
-        asks |= Ask.SAVE * self.saves.is_to_be_redone
+            self.objection = self.objection or self._in_hand.end(step.number)
+        offer = self._offer(step, parameters, b"" if repeat else own)
+        asks = (Ask(0) if repeat else self._asks) | Ask.STOP * point.is_to_stop
         self._is_torn = True
-        answer = point.offer(offer, asks := asks | Ask.REFUSE * bool(self.objection))
-        work = self.passes.work
-        while isinstance(answer, effects.More) and point.dealer and work is not None:
-            if (gained := point.dealer.take_dealt()) is None:
-                break
-            if gained:
-                self._is_torn = False
-                return self.passes.go_on(work, point.dealer.rounds(gained))
-            answer = point.offer(offer, asks)
+        answer = point.offer(offer, asks | Ask.REFUSE * bool(self.objection))
         if not isinstance(answer, effects.Decided):
             step.dropped, self._is_torn = True, False
-            self.passes.put_back_inputs()
+            self._put_back_inputs()
             return self._follow(answer)
         self._take(answer, point.take_average(), step)
-        if work is not None:
-            work.add_carried()
         state.unapplied = set() if self._automatic else set(state.parameters())
         if self._automatic:
             self._automatic.note_schedules()
             self._automatic.note_reduced(ran_backward)
 
+    def _end_passes(self) -> bool:
+        """Returns whether a backward pass has run."""
+        point, state = self._point, self._state
+        if self._automatic:
+            self._automatic.check_schedules()
+        state.reshard()
+        for parameter in state.parameters():  # the script may have set a gradient by hand
+            skeleton.place_gradient(parameter)
+        state.settle(whole=False)  # early sums wait on twins, which is no part of computing
+        self._runtime.position.end_passes()
+        state.settle()
+        if self._attempts == 1:
+            took_s = time.monotonic() - self._began_s
+            state.own.find_readers()
+            own_state.check_not_cached(state.own.bare)
+            point.course.first_passes_s = max(point.course.first_passes_s, took_s)
+        point.await_copy()
+        with self._looking_at_weights():
+            state.note_early_changes()
+        ran_backward, self.guards.unaveraged = bool(self.guards.unaveraged), set()
+        return ran_backward
+
+    def _offer(self, step: Step, parameters: list[torch.Tensor], own: bytes) -> Offer:
+        point, state = self._point, self._state
+        is_early = point.course.step < point.course.check_until
+        if is_early:  # what a first step adds must be plain too
+            state.check_plain()
+        place = replace(self.place, waited=tuple(point.metrics), is_left_out=bool(self._repeat))
+        return Offer(
+            parameters,
+            state.buffers(),
+            self._probes.change(),
+            own,
+            point.metrics | self._metrics,
+            place,
+            state.unsaved_buffers(),
+            not self._repeat and self._is_data_in_doubt(step),
+            self._batch,
+            may_skip=not step.ended and bool(state.optimizers),
+        )
+
+    def _is_data_in_doubt(self, step: Step) -> bool:
+        """Only as a loop begins. Later, as after a join, equal batches are a coincidence."""
+        if step.number >= self._first_step + FIRST_CHECKS:
+            return False
+        now = Randomness.now(self._state.devices())
+        has_drawn = digests.of_tree(tuple(now)) != digests.of_tree(tuple(self._randomness))
+        has_a_source = has_drawn or bool(self._state.own.objects)
+        return SameData.is_in_doubt(step.batch_was_asked_for, has_a_source)
+
+    def _put_back_inputs(self) -> None:
+        self._randomness.restore(self._state.devices())
+        self._state.own.put_back()  # last, since it may hold the default generator
+        self._is_own_in_doubt = True
+
     def _take(self, decided: effects.Decided, average: Average, step: Step) -> None:
         """The step counts, and so does all that the twins sent with their gradients."""
-        point = self._point
+        point, course = self._point, self._point.course
         view, is_saved = self._driver.view, self._checkpoints.has_begun(step.number)
         if pack := point.numbers.decided(is_saved):
             self._checkpoints.note_next(view, step.number, pack)
-        self._state.are_twins_alike = not point.numbers.unverified
-        all_can = not decided.flags & Ask.OWN_MEAN
-        average = self._updates.in_place_of(average, decided.members, all_can)
-        if self._runtime.replica not in average.report.left_out:
+        if not self._repeat:
             self._state.own.count()
-        elif not self.passes.repeat:
-            self.passes.put_back_inputs()
-        outcome.show(point, decided, average, step, ties := self._runtime.ties)
+        reports = dict(zip(decided.members, average.reports, strict=True))
+        left_out = [replica for replica, report in reports.items() if report.place.is_left_out]
+        used = course.use(decided.members, decided.joined, left_out)
+
+        def leave_out() -> None:
+            step.batches = {r: batch for r, batch in used.items() if reports[r].place.counts}
+            if self._runtime.replica not in step.batches:  # as a witness is not
+                step.batches = _OrEarlier(step.batches, {self._runtime.replica: step.batch})
+            step.shared = average.metrics()
+
+        if point.withheld:
+            step.batches, step.shared = used, point.withheld.plain.metrics()
+            point.withheld.show(average, leave_out)
+        else:
+            leave_out()
+            average.put_back()
         self.guards.close_passes(counts=True)
         self._state.settle()
-        self._updates.reduced(average, decided.members)
-        ties.add_up(self._state.sums)
-        ties.check_are_used(self._state.parameters)
-        self.passes.unreduced.decided(decided.flags & (Ask.TRIAL | Ask.ONCE) == Ask.TRIAL)
         step.reduced = True
-        means = {name: step.shared[name] for name in average.report.waited}
+        course.note_own({replica: reports[replica].own for replica in used})
+        course.shared_in = course.shared_in | dict.fromkeys(step.shared, step.number)
+        course.shared_last = course.shared_last | step.shared
+        waited = {name for report in average.reports for name in report.place.waited}
+        means = {name: step.shared[name] for name in waited}
         self._checkpoints.note_shared(view, step.number, means)
         point.has_trained, point.metrics, point.is_to_stop = True, {}, False
-        if decided.flags & (Ask.TWICE | Ask.ONCE) == Ask.TWICE:
-            point.course.run_twice += (step.number + 1,)
-        hides = decided.flags & (Ask.HIDE | Ask.ONCE) == Ask.HIDE
-        point.course.hides_copies = hides and not point.numbers.unverified
-        if decided.flags & Ask.SAVE:
-            point.course.save_at = step.number + 1
-            point.course.check_until = max(point.course.check_until, step.number + 2)
         if decided.flags & Ask.REFUSE:
             self.ending = "refused"
         elif decided.flags & Ask.STOP:
@@ -226,8 +408,6 @@ class Loop:
         point = self._point
         if isinstance(answer, effects.Again):
             self._runtime.position.count_afresh()
-            if point.dealer:
-                point.dealer.begin_again()
         if isinstance(answer, effects.Redo):
             point.numbers.redo(answer)
         if point.has_fetched:
@@ -251,7 +431,7 @@ class Loop:
         if course.loop != self.place.loop:
             self._runtime.restart("the job has gone on to another loop while it was away")
         self._state.own.follow(course.own_of(self._runtime.replica)[1])
-        self.passes.is_own_in_doubt = True
+        self._is_own_in_doubt = True
 
     def _start_cold(self, why: str) -> NoReturn:
         """The next process is to do without a warm-up."""
@@ -263,12 +443,11 @@ class Loop:
     def _end(self, step: Step, error: BaseException | None) -> None:
         """An exit with status 0 keeps a step that has been decided."""
         self._has_failed = error is not None
-        self.passes.unreduced.unhook()
         self.refusal = self.refusal or refusal_behind(error)
         if error is not None and not (self._exits.note(error) and step.reduced):
             return
         try:
-            if self._automatic and self.passes.work is None and self.passes.is_in_passes:
+            if self._automatic and not (step.reduced or step.dropped):
                 self._reduce(step)
             if step.reduced and not step.is_warm_up:
                 self._apply(step)
@@ -286,15 +465,13 @@ class Loop:
             self._automatic.update(step.number)
         if self._point.withheld:
             self._point.withheld.end()
-        self._updates.look()
         course.step += 1
         step.committed, self._is_torn = True, False
         self._point.show()
         runtime.position.applied()
         runtime.tell(self._driver.applied, course.step == course.save_at)
         if runtime.client.assignment.local_rank == 0:
-            batches = course.batches * runtime.ties.size
-            runtime.client.log([f"{METRIC_PREFIX}step={course.step} batches={batches}"])
+            runtime.client.log([f"{METRIC_PREFIX}step={course.step} batches={course.batches}"])
         with self._checkpoints.on_storage():
             self._checkpoints.applied(self._driver.view)
 
@@ -304,17 +481,15 @@ class Loop:
                 "an error came between step.reduce() and the end of its block, so this replica may "
                 "hold half an update, and can neither train on nor save"
             )
-        step, self.passes.step = self.passes.step, None
+        step, self._step = self._step, None
         if step is None or step.reduced or step.dropped:
             return
         if not (is_leaving or self._has_failed or step.is_warm_up):
-            if self._point.dealer:
-                raise unfinished()
             raise RefusalError("with manual=True, call step.reduce() in every `with step:` block")
         self._state.rewind()
         self._state.own.shut()
-        if is_leaving or self.passes.repeat or step.is_warm_up:  # or it has skipped a bad batch
-            self.passes.put_back_inputs()
+        if is_leaving or self._repeat or step.is_warm_up:  # or the script has skipped a bad batch
+            self._put_back_inputs()
 
     # Leaving the loop.
 
@@ -322,15 +497,13 @@ class Loop:
         """Returns whether all have left. If not, this rank is alone, and the rest train on."""
         runtime, point = self._runtime, self._point
         self._state.reshard()
-        last = self.passes.step
-        if self.ending == "break" and last and last.dropped and not self.is_over:
+        if self.ending == "break" and self._step and self._step.dropped and not self.is_over:
             runtime.say(
-                f"the script left its loop after an attempt at step {last.number} that did "
+                f"the script left its loop after an attempt at step {self._step.number} that did "
                 "not count; put the lines after the block under `if step.committed:`"
             )
         self._finish_attempt(is_leaving=True)
         self.guards.close_passes(counts=False)
-        self._state.attributes.restore()
         if self._automatic and point.holds_state:
             self._automatic.check_schedules()
             self._automatic.check_has_trained()
@@ -338,7 +511,6 @@ class Loop:
         self._checkpoints.wait()
         if was_in_step := point.holds_state:
             self._checkpoints.note_waiting(self._driver.view, point.course.step, point.metrics)
-            self.saves.share(is_last=True)
         runtime.position.move(state="running", between_steps=False)
         before = copy.copy(point.course)
         self._state.mark()
@@ -355,12 +527,8 @@ class Loop:
             return False
         if point.has_fetched:
             self._take_copy()
-            self._state.attributes.restore()
-        self._state.attributes.forget()
         point.is_in_a_loop = False
         point.show()
-        if point.course.ending == "break":
-            self._checkpoints.expect_break(self._driver.view, point.course.step)
         point.leave(save=True)
         runtime.mesh.flush()  # others wait for its word, and the script's next line may be an exit
         if self._automatic:
@@ -379,3 +547,31 @@ class Loop:
         """Where the script comes to its next loop."""
         if self._automatic:
             self._automatic.check_not_stepped_since()
+
+    def is_saved(self) -> bool:
+        driver = self._driver
+        is_out = not driver.latest.trains(self._runtime.replica)  # so it cannot know
+        return is_out or driver.checkpoint == Checkpoint(driver.view.lineage, driver.step)
+
+    def save(self, step: int, is_last: bool = True) -> None:
+        point, state = self._point, self._state
+        # A replica that sits out is asked to save while it waits in the step after.
+        is_spoiled = self._is_in_passes and state.passes_change_weights
+        if is_spoiled or not (point.holds_state and point.course.step == step):
+            return self._runtime.tell(self._driver.saved, step, False)
+        with point.whole_state(), state.as_marked() if self._is_in_passes else nullcontext():
+            state.check_plain()
+            if path := state.not_finite():
+                return self._checkpoints.decline(step, f"{path} is not finite")
+            course = replace(point.course, shared=dict(point.metrics), is_to_stop=point.is_to_stop)
+            snapshot = partial(state.for_a_checkpoint, course)
+            is_left_early = course.ending == "break"
+            self._checkpoints.save(self._driver.view, step, snapshot, is_last, is_left_early)
+
+
+def _leave_out(parameters: Sequence[torch.Tensor]) -> None:
+    for each in parameters:
+        if each.grad is None or each.grad.is_sparse:
+            each.grad = None
+        else:
+            each.grad.detach().zero_()  # the script may hold it

@@ -52,11 +52,6 @@ class Given:
                 yield from _parts(root[key], f"{path}[{key!r}]")
 
 
-def filled(held: Any, loaded: Any) -> Any:
-    """`held` with the contents of `loaded`, or else `loaded` if that does not fit."""
-    return _put_back(loaded, "", {"": held})
-
-
 def is_writable(tensor: torch.Tensor) -> bool:
     """An expanded one is not."""
     repeats = any(n > 1 and not step for n, step in zip(tensor.shape, tensor.stride(), strict=True))

@@ -144,8 +144,6 @@ class Own:
 
     def follow(self, counted: bytes) -> None:
         """After a copy from twins, who may know of a batch that this process did not."""
-        for stream in self.streams:
-            stream.stand_ins = None
         if not (counted and self.objects) or counted == self.counted:
             return
         states = self._unpack(counted)

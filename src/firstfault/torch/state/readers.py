@@ -11,8 +11,6 @@ from types import CellType, FunctionType, GeneratorType
 
 from torch.utils.data import DataLoader
 
-from firstfault.torch.state.live import instances
-
 MAX_WRAPPERS = 6
 _WRAPPERS = GeneratorType, map, zip, filter, enumerate, islice
 
@@ -20,7 +18,9 @@ _WRAPPERS = GeneratorType, map, zip, filter, enumerate, islice
 def read_by_generators(objects: Sequence[object]) -> list[object]:
     """Those that a live generator has as an argument or a variable, or names as a global."""
     reached: set[int] = set()
-    generators = instances(GeneratorType) if objects else []
+    generators = (
+        [each for each in gc.get_objects() if type(each) is GeneratorType] if objects else []
+    )
     for generator in generators:
         for each in gc.get_referents(generator):
             if type(each) is FunctionType:
@@ -34,7 +34,7 @@ def read_by_a_cycle(sources: Sequence[object]) -> object | None:
     ours = {id(each): each for each in sources}
     loaders = (each for each in sources if isinstance(each, DataLoader))
     ours |= {id(each._iterator): each for each in loaders if each._iterator is not None}
-    readers = instances(cycle) if sources else []
+    readers = [each for each in gc.get_objects() if type(each) is cycle] if sources else []
     for _ in range(MAX_WRAPPERS):
         read = gc.get_referents(*readers)
         joiners = gc.get_referents(*(each for each in readers if isinstance(each, map | zip)))

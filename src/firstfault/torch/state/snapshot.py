@@ -130,15 +130,11 @@ def pieces(tensors: Sequence[torch.Tensor]) -> Iterator[torch.Tensor]:
     """Bytes, which are views of each tensor unless its elements have gaps or overlap."""
     for tensor in tensors:
         if tensor.numel():
-            whole = bytes_of(tensor)
+            flat = tensor.detach()
+            if flat.is_conj() or not flat.is_contiguous():
+                flat = flat.resolve_conj().permute(order_of(tensor)).contiguous()
+            whole = flat.as_strided([flat.numel()], [1]).view(torch.uint8)
             yield from whole.split(PIECE_BYTES) if whole.nbytes > PIECE_BYTES else [whole]
-
-
-def bytes_of(tensor: torch.Tensor) -> torch.Tensor:
-    flat = tensor.detach()
-    if flat.is_conj() or not flat.is_contiguous():
-        flat = flat.resolve_conj().permute(order_of(tensor)).contiguous()
-    return flat.as_strided([flat.numel()], [1]).view(torch.uint8)
 
 
 def readable(piece: torch.Tensor) -> memoryview:
@@ -158,7 +154,7 @@ def writable(piece: torch.Tensor) -> Iterator[memoryview]:
     on_host = piece if piece.is_cpu else _pinned_like(piece)
     yield readable(on_host)
     if on_host is not piece:
-        piece.data.copy_(on_host)  # which leaves its version, as in host memory
+        piece.copy_(on_host)
 
 
 def _pinned_like(piece: torch.Tensor) -> torch.Tensor:

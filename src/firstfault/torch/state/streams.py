@@ -9,9 +9,7 @@ comes out the same in a new process, and reading draws nothing that the script's
 """
 
 import copy
-import inspect
 import random
-import sys
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager
@@ -61,28 +59,20 @@ class Stream:
         self._held: deque[_Read] = deque()  # to be given next
         self._lent: deque[Any] | None = None  # a twin's, for an attempt that repeats its batch
         self._lent_count = 0
-        self.stand_ins: Iterator[Any] | None = None  # likewise, while its own place is not known
         self._last_count = 0  # of the items that the last attempt took
         self.given = 0  # of its own items, even if again
         self.is_open = False  # the script is in a block, before `reduce()`
-        self.is_wrapped = False  # in an iterator of the script's
         self.was_read_outside = self.has_run_out = False
 
     def __iter__(self) -> "Stream":
         return self
 
     def __next__(self) -> Any:
-        if self.stand_ins is not None:
-            return _copy_of(next(self.stand_ins))
         if self._lent:
             return self._lent.popleft()
         self.has_run_out |= self._lent is not None
         self.was_read_outside |= not self.is_open
         self.given += 1
-        reader = sys._getframe(1).f_code
-        self.is_wrapped |= (
-            bool(reader.co_flags & inspect.CO_GENERATOR) or reader.co_name == "__next__"
-        )
         if self._held:
             item = _copy_of((read := self._held.popleft()).item)
             self._draw_again(read)

@@ -1,9 +1,9 @@
 """One step's reduction across twins, which gives what DistributedDataParallel would.
 
-1. Twins merge reports: which gradients each has, its own state, and the metrics that it shares.
+1. Twins exchange reports: which gradients each has, its own state, and the metrics that it shares.
 2. Each gradient that any twin has is averaged, and a twin without it adds zeros. As a rule,
    `buckets` has begun that during the backward pass.
-3. Buffers are taken from the lowest replica, and the script's `sums` are added up.
+3. Buffers are taken from the lowest replica.
 
 A twin that is *left out*, as one that repeats another's batch is, adds zeros and is in no mean.
 
@@ -17,14 +17,15 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from enum import IntEnum
 from typing import NamedTuple
 
+import msgspec
 import torch
 import xxhash
 from msgspec import Struct
 
 from firstfault.torch import skeleton
 from firstfault.torch.checks import clipping, same_data
+from firstfault.torch.refusal import RefusalError
 from firstfault.torch.state import snapshot, threads
-from firstfault.torch.transport import reports
 from firstfault.torch.transport.buckets import (
     Buckets,
     Home,
@@ -34,8 +35,6 @@ from firstfault.torch.transport.buckets import (
     reserve,
     summed_as,
 )
-from firstfault.torch.transport.reports import Report
-from firstfault.torch.transport.totals import flattened
 from firstfault.torch.transport.twins import Twins
 
 
@@ -55,16 +54,24 @@ class Place(Struct, frozen=True, array_like=True):
     waited: tuple[str, ...] = ()  # the metrics that were shared between steps
     is_left_out: bool = False  # it is of another replica's batch, and its own is dealt again
     is_spoiled: bool = False  # it is of its own, which is skipped
-    since: int = 0  # the step from which its process has run them all; 0 if it has missed none
-    generation: int = 0  # of that process
-    batches: int = 1  # whose sum it is
-    weights: dict[str, int] = {}  # of each metric that is a mean over some of those
-    gives_buffers: bool = True  # the lowest twin that does so gives them to all
-    replica: int = 0
 
     @property
     def counts(self) -> bool:
         return not (self.is_left_out or self.is_spoiled)
+
+
+class Report(Struct, frozen=True, array_like=True):
+    layout: int  # a hash of the parameters' and buffers' shapes
+    kinds: bytes
+    left_alone: bytes  # by the script, since the backward pass
+    changed: list[int]  # since they were sent
+    change: clipping.Change
+    gradient: bytes  # a digest, if its data is in doubt
+    own: bytes
+    metrics: dict[str, float]
+    place: Place
+    unsaved: dict[int, bool]  # by a hash of each such buffer's name and shape: whether it changes
+    checks: bytes
 
 
 class Offer(NamedTuple):
@@ -78,31 +85,35 @@ class Offer(NamedTuple):
     is_data_in_doubt: bool = False  # as `SameData` says
     batch: int = 0
     may_skip: bool = False  # the script sees the mean before an optimizer does
-    sums: Sequence[torch.Tensor] = ()
-    divisor: int = 0  # of the gradients' sum, if not the number of twins that count
+    checks: bytes = b""  # for its twins' checks on numbers
 
 
 def mean_metrics(shared: Iterable[dict[str, float]]) -> dict[str, float]:
-    return reports.values(reports.pooled(reports.weighted(each, {}) for each in shared))
+    given = defaultdict(list)
+    for metrics in shared:
+        for name, value in metrics.items():
+            given[name].append(value)
+    return {
+        name: values[0] if len(set(values)) == 1 else sum(values) / len(values)
+        for name, values in given.items()
+    }
 
 
 class Average(NamedTuple):
     offer: Offer
-    report: Report
+    reports: list[Report]  # in the group's order
     gradients: dict[int, torch.Tensor] | None  # by parameter; None if the rank has no twin
     buffers: list[tuple[torch.Tensor, torch.Tensor]]  # each with the lowest replica's
-    sums: Sequence[torch.Tensor] = ()
 
     def metrics(self) -> dict[str, float]:
         """A twin that is left out can still read one that it alone has shared."""
-        return reports.values(self.report.other_metrics | self.report.metrics)
+        counted = (report.metrics for report in self.reports if report.place.counts)
+        rest = (report.metrics for report in self.reports if not report.place.counts)
+        return mean_metrics(rest) | mean_metrics(counted)
 
     @torch.no_grad()  # type: ignore[untyped-decorator]
     def put_back(self) -> None:
         if self.gradients is None:
-            for each in self.offer.parameters if self.offer.divisor > 1 else ():
-                if each.grad is not None:
-                    skeleton.local(each.grad).div_(self.offer.divisor)
             return
         pairs = []
         for index, parameter in enumerate(self.offer.parameters):
@@ -111,19 +122,16 @@ class Average(NamedTuple):
                 parameter.grad = None if mean is None else mean.to(parameter.device)
                 continue
             if parameter.grad is None or parameter.grad.is_sparse:
-                parameter.grad = torch.empty_like(parameter, dtype=summed_as(parameter))
+                parameter.grad = torch.empty_like(parameter, dtype=mean.dtype)
             pairs.append((skeleton.local(parameter.grad).detach(), mean))
         size = sum(own.nbytes for own, _ in pairs) * all(own.is_cpu for own, _ in pairs)
         threads.over_memory(lambda pair: pair[0].copy_(pair[1]), pairs, size)
         for buffer, value in self.buffers:
             buffer.copy_(value)
-        for own, total in zip(self.offer.sums, self.sums, strict=True):
-            own.copy_(total)
 
 
 class Averager:
-    def __init__(self, sum_dtype: torch.dtype | None = None) -> None:
-        self._sum_dtype = sum_dtype
+    def __init__(self) -> None:
         self._buckets: Buckets | None = None
         self._spare: Spare = defaultdict(list)
         self._warming: threading.Thread | None = None
@@ -131,8 +139,7 @@ class Averager:
 
     def warm_up(self, parameters: Sequence[torch.Tensor], home: Home) -> None:
         """Others will wait for a joiner's first step, which must then touch no new memory."""
-        needs = self._spare, parameters, home, self._sum_dtype
-        self._warming = threading.Thread(target=reserve, args=needs)
+        self._warming = threading.Thread(target=reserve, args=[self._spare, parameters, home])
         self._warming.start()
 
     def expect(self, parameters: Sequence[torch.Tensor]) -> None:
@@ -147,80 +154,91 @@ class Averager:
     def average(self, twins: Twins, offer: Offer, meanwhile: Callable[[], object]) -> Average:
         """`meanwhile` is called while the gradients are on the network."""
         if len(twins.group.ranks) == 1:
-            return Average(offer, self._report(twins, offer, []), None, [])
+            return Average(offer, [self._report(offer, [])], None, [])
         if self._buckets is None or self._buckets.group is not twins.group:
             if self._warming:
                 self._warming.join()
             spare = self._buckets.release() if self._buckets else self._spare
-            self._buckets = Buckets(twins.group, spare, self._sum_dtype)
+            self._buckets = Buckets(twins.group, spare)
         buckets = self._buckets
-        own = self._report(twins, offer, buckets.send_planned(offer.parameters))
+        own = self._report(offer, buckets.send_planned(offer.parameters))
         if buckets.last_call:
             meanwhile()
-        report = _exchange_reports(twins, own)
-        twins.wait_for(buckets.last_call)
+        reports = _exchange_reports(twins, own)  # which ends after all calls before it
         by_kind: dict[int, Parameters] = defaultdict(dict)
-        for index, kind in enumerate(report.kinds):
+        counted = _counted(reports)
+        columns = zip(*{reports[index].kinds for index in counted}, strict=True)
+        for index, kind in enumerate(map(max, columns)):
             by_kind[kind][index] = offer.parameters[index]
-        gradients = buckets.send_rest(by_kind[Kind.DENSE], report.layout, report.changed)
-        sums, last_sum = _send_sums(twins, offer)
+        changed = {place for report in reports for place in report.changed}
+        gradients = buckets.send_rest(by_kind[Kind.DENSE], own.layout, changed)
         meanwhile()
-        twins.wait_for(max(buckets.last_call, last_sum))
-        buckets.close_round(report.left_alone, self._passes)
-        divisor = offer.divisor or report.counted or 1  # if none counts, the step is held anyway
-        for mean in gradients.values() if divisor != buckets.divisor else ():
-            mean.mul_(buckets.divisor / divisor)
-        buckets.divisor = offer.divisor or len(twins.group.ranks)
+        twins.wait_for(buckets.last_call)
+        flags = zip(*{report.left_alone for report in reports}, strict=True)
+        buckets.close_round(list(map(min, flags)), self._passes)
+        for mean in gradients.values() if len(counted) < len(reports) else ():
+            mean.mul_(len(reports) / len(counted))
         sparse = by_kind[Kind.SPARSE] if offer.place.counts else {}
-        gradients |= _sparse(twins, sparse, 1 / divisor) if by_kind[Kind.SPARSE] else {}
-        buffers = [*offer.buffers, *_changing(offer, report)]
-        lowest = zip(
-            buffers, _lowest_buffers(twins, buffers, report.gives_buffers[1]), strict=False
-        )
-        return Average(offer, report, gradients, list(lowest), sums)
+        gradients |= _sparse(twins, sparse, 1 / len(counted)) if by_kind[Kind.SPARSE] else {}
+        buffers = [*offer.buffers, *_changing(offer, reports)]
+        lowest = zip(buffers, _lowest_buffers(twins, buffers, counted[0]), strict=False)
+        return Average(offer, reports, gradients, list(lowest))
 
-    def _report(self, twins: Twins, offer: Offer, changed: list[int]) -> Report:
-        tensors = (*map(skeleton.local, offer.parameters), *offer.buffers, *offer.sums)
+    def _report(self, offer: Offer, changed: list[int]) -> Report:
+        tensors = (*map(skeleton.local, offer.parameters), *offer.buffers)
         shapes = repr([(each.shape, each.dtype) for each in tensors])
-        shapes += repr([*map(summed_as, offer.parameters), self._sum_dtype])
-        place, kinds = offer.place, bytes(_kind(each.grad) for each in offer.parameters)
-        metrics = reports.weighted(offer.metrics, place.weights)
+        shapes += repr(list(map(summed_as, offer.parameters)))
         return Report(
-            position=(place.loop, place.phase),
             layout=xxhash.xxh32_intdigest(shapes.encode()),
-            kinds=kinds if place.counts else bytes(len(kinds)),
+            kinds=bytes(_kind(parameter.grad) for parameter in offer.parameters),
             left_alone=self._passes.left_alone(offer.parameters),
-            changed=frozenset(changed),
+            changed=changed,
             change=offer.change,
             gradient=same_data.digest(offer.parameters) if offer.is_data_in_doubt else b"",
-            counted=int(place.counts),
-            left_out=frozenset([place.replica] * place.is_left_out),
-            spoiled=frozenset([place.replica] * place.is_spoiled),
-            gives_buffers=(2 * (not place.counts) + (not place.gives_buffers), twins.group.index),
-            own={place.replica: offer.own} if offer.own else {},
-            since={place.replica: place.since} if place.since else {},
-            generation=place.generation,
-            waited=frozenset(place.waited),
-            metrics=metrics if place.counts else {},
-            other_metrics={} if place.counts else metrics,
+            own=offer.own,
+            metrics=offer.metrics,
+            place=offer.place,
             unsaved={_key(name, each): changes for name, (each, changes) in offer.unsaved.items()},
+            checks=offer.checks,
         )
 
 
-def _exchange_reports(twins: Twins, own: Report) -> Report:
-    report = reports.decode(twins.combine(own.encode(), reports.merge))
-    report.check()
-    return report
+def _exchange_reports(twins: Twins, own: Report) -> list[Report]:
+    sent = twins.exchange(msgspec.msgpack.encode(own))
+    reports = [msgspec.msgpack.decode(data, type=Report) for data in sent]
+    if len({(report.place.loop, report.place.phase) for report in reports}) > 1:
+        raise RefusalError(
+            "replicas are in different loops or phases; make the same calls of job.steps and "
+            "job.phases in each"
+        )
+    if any(report.layout != own.layout for report in reports):
+        raise RefusalError(
+            "the tracked parameters or buffers differ in number, shape or type between replicas; "
+            "build the same model in each"
+        )
+    same_data.compare([report.gradient for report in reports if report.place.counts])
+    if clipping.shows_clipping([report.change for report in reports]):
+        raise RefusalError(
+            "the loop clips each replica's own gradient, where DDP would clip their average; "
+            "call step.reduce() after the last backward pass, and clip after that"
+        )
+    return reports
+
+
+def _counted(reports: Sequence[Report]) -> list[int]:
+    """The places of the twins whose gradients count. If none does, the step is held anyway."""
+    return [index for index, each in enumerate(reports) if each.place.counts] or [0]
 
 
 def _key(name: str, buffer: torch.Tensor) -> int:
     return xxhash.xxh64_intdigest(repr((name, buffer.shape, buffer.dtype)).encode())
 
 
-def _changing(offer: Offer, report: Report) -> list[torch.Tensor]:
+def _changing(offer: Offer, reports: Sequence[Report]) -> list[torch.Tensor]:
     """The buffers in no `state_dict` that some replica changes, less caches of differing sizes."""
     ours = {_key(name, each): each for name, (each, _) in offer.unsaved.items()}
-    return [ours[key] for key, changes in sorted(report.unsaved.items()) if changes]
+    changing = {key for report in reports for key, changes in report.unsaved.items() if changes}
+    return [ours[key] for key in sorted(changing) if all(key in each.unsaved for each in reports)]
 
 
 def _kind(gradient: torch.Tensor | None) -> Kind:
@@ -238,14 +256,6 @@ def _sparse(twins: Twins, parameters: Parameters, share: float) -> dict[int, tor
         for index, gradient in theirs.items():
             means[index] = means[index] + gradient if index in means else gradient
     return {index: mean.coalesce() for index, mean in means.items()}
-
-
-def _send_sums(twins: Twins, offer: Offer) -> tuple[list[torch.Tensor], int]:
-    """Returns where the totals will be, and after which call."""
-    if not offer.sums:
-        return [], 0
-    flat, totals = flattened(offer.sums)
-    return totals, twins.group.reduce(flat if offer.place.counts else flat.zero_())
 
 
 def _lowest_buffers(twins: Twins, buffers: Sequence[torch.Tensor], root: int) -> list[torch.Tensor]:

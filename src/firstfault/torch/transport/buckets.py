@@ -28,7 +28,6 @@ from firstfault.torch.state import threads
 from firstfault.torch.transport.groups import Aborted, Group
 
 BUCKET_BYTES = 16 << 20  # an eighth of a second at 1 Gbit/s, and each one is a move
-DEVICE_BUCKET_BYTES = 256 << 20  # so that a ring of 1,024 still sends 256 KiB in each hop
 ROUNDS_AFTER_A_WRONG_GUESS = 32  # for which a bucket is in no plan
 RELEASE_WAIT_S = 0.2  # for an aborted group to let go of the buckets
 
@@ -78,10 +77,8 @@ class _Bucket:
 class Buckets:
     """Those of one group. Any call but `send_ready` may raise `Aborted`."""
 
-    def __init__(self, group: Group, spare: Spare, least: torch.dtype | None = None) -> None:
-        """A gradient of a coarser type than `least` is summed in that."""
-        self.group, self._spare, self._least = group, spare, least
-        self.divisor = len(group.ranks)  # of the sums. It may change between rounds
+    def __init__(self, group: Group, spare: Spare) -> None:
+        self.group, self._share, self._spare = group, 1 / len(group.ranks), spare
         self._buckets: list[_Bucket] = []
         self._layout: int | None = None
         self._plan: list[_Bucket] = []
@@ -119,7 +116,7 @@ class Buckets:
         ]
 
     def send_rest(
-        self, wanted: Parameters, layout: int | None, changed: Collection[int]
+        self, wanted: Parameters, layout: int, changed: Collection[int]
     ) -> dict[int, torch.Tensor]:
         """Once the plan's sums have ended. Returns where each wanted mean will be."""
         known = {i: p for bucket in self._buckets for i, p in bucket.parameters.items()}
@@ -153,19 +150,18 @@ class Buckets:
             some = buckets[first : first + threads.MOST_THREADS]
             threads.over_memory(self._fill, some, _host_bytes(some))
             for bucket in some:
-                flat = bucket.flat
-                for piece in flat.split(_most_bytes(flat.device) // flat.element_size()):
+                for piece in bucket.flat.split(BUCKET_BYTES // bucket.flat.element_size()):
                     real = torch.view_as_real(piece) if piece.is_complex() else piece
                     self.last_call = self.group.reduce(real)
 
     def _fill(self, bucket: _Bucket) -> None:
         for place, parameter in bucket.parameters.items():
-            fill(bucket.means[place], parameter.grad, 1 / self.divisor)
+            fill(bucket.means[place], parameter.grad, self._share)
 
     def _pack(self, parameters: Parameters) -> None:
         for bucket in self._buckets:
             self._spare[_shape(bucket.flat)].append(bucket.flat)
-        packs = _packs(parameters, self.group.backend.home, self._least)
+        packs = _packs(parameters, self.group.backend.home)
         self._buckets = [
             _Bucket(members, self._spare[shape].pop() if self._spare[shape] else _allocate(shape))
             for shape, members in packs
@@ -175,6 +171,7 @@ class Buckets:
     def release(self) -> Spare:
         """The memory that no abandoned call can write to any more."""
         if self.last_call and any(bucket.flat.is_cpu for bucket in self._buckets):
+            self.group.break_calls()
             self.group.thread.join(RELEASE_WAIT_S)
         for bucket in self._buckets:
             if not self.last_call or (bucket.flat.is_cpu and not self.group.thread.is_alive()):
@@ -182,13 +179,9 @@ class Buckets:
         return self._spare
 
 
-def reserve(
-    spare: Spare, parameters: Sequence[torch.Tensor], home: Home, least: torch.dtype | None
-) -> None:
+def reserve(spare: Spare, parameters: Sequence[torch.Tensor], home: Home) -> None:
     """Adds the host memory that their buckets will need, already touched."""
-    for shape, _ in _packs(
-        {i: p for i, p in enumerate(parameters) if p.requires_grad}, home, least
-    ):
+    for shape, _ in _packs({i: p for i, p in enumerate(parameters) if p.requires_grad}, home):
         if shape[1].type == "cpu":
             spare[shape].append(_allocate(shape).zero_())
 
@@ -212,26 +205,19 @@ def summed_as(parameter: torch.Tensor) -> torch.dtype:
     return dtype or torch.promote_types(parameter.dtype, torch.float32)
 
 
-def _packs(
-    parameters: Parameters, home: Home, least: torch.dtype | None
-) -> list[tuple[Shape, Parameters]]:
+def _packs(parameters: Parameters, home: Home) -> list[tuple[Shape, Parameters]]:
     packs: list[tuple[Shape, Parameters]] = []
     open_packs: dict[tuple[torch.dtype, torch.device], int] = {}
     for place, parameter in sorted(parameters.items(), reverse=True):
         dtype = summed_as(parameter)
-        dtype = torch.promote_types(dtype, least or dtype)
         kind = dtype, home(parameter.device)
         length, at = skeleton.local(parameter).numel(), open_packs.get(kind)
-        if at is None or (packs[at][0][2] + length) * dtype.itemsize > _most_bytes(kind[1]):
+        if at is None or (packs[at][0][2] + length) * dtype.itemsize > BUCKET_BYTES:
             at = open_packs[kind] = len(packs)
             packs.append(((*kind, 0), {}))
         (_, _, filled), members = packs[at]
         members[place], packs[at] = parameter, ((*kind, filled + length), members)
     return packs
-
-
-def _most_bytes(device: torch.device) -> int:
-    return BUCKET_BYTES if device.type == "cpu" else DEVICE_BUCKET_BYTES
 
 
 def _allocate(shape: Shape) -> torch.Tensor:

@@ -37,7 +37,6 @@ from firstfault.wire.peers import Address
 STREAMS = 4  # from each donor. One carries about 1.5 GB/s
 GREETING_S = 10.0  # for whoever connects to show that it has the key
 TAG_BYTES = 16
-PART_BYTES = 512 << 10  # of a record, which stays in cache between the cipher and the socket
 
 _NUMBER = struct.Struct("<Q")
 _NONCE = struct.Struct("<H?xQ")  # the stream, the direction, and a count
@@ -62,8 +61,8 @@ class Sockets:
 
     def close(self) -> None:
         with self._lock:
-            self._is_closed, left, self._open = True, self._open, []
-            for sock in left:
+            self._is_closed = True
+            for sock in self._open:
                 with suppress(OSError):
                     sock.shutdown(socket.SHUT_RDWR)
 
@@ -76,7 +75,7 @@ class Line:
         self.sock, self._cipher = sock, algorithms.AES(key)
         self._sent = (_NONCE.pack(stream, is_donor, number) for number in count())
         self._received = (_NONCE.pack(stream, not is_donor, number) for number in count())
-        self._sealed = memoryview(mmap.mmap(-1, PART_BYTES + TAG_BYTES))
+        self._sealed = memoryview(mmap.mmap(-1, snapshot.PIECE_BYTES + TAG_BYTES))
 
     def send_pieces(self, pieces: Iterable[torch.Tensor]) -> None:
         for piece in pieces:
@@ -101,21 +100,18 @@ class Line:
 
     def _send(self, data: memoryview) -> None:
         sealer = Cipher(self._cipher, modes.GCM(next(self._sent))).encryptor()
-        *parts, last = _cut(data, PART_BYTES) or [data]
-        for part in parts:
-            self.sock.sendall(self._sealed[: sealer.update_into(part, self._sealed)])
-        end = sealer.update_into(last, self._sealed) + len(sealer.finalize())
-        self._sealed[end : end + TAG_BYTES] = sealer.tag
-        self.sock.sendall(self._sealed[: end + TAG_BYTES])
+        sealer.update_into(data, self._sealed)
+        sealer.finalize()
+        self._sealed[len(data) : len(data) + TAG_BYTES] = sealer.tag
+        self.sock.sendall(self._sealed[: len(data) + TAG_BYTES])
 
     def _receive(self, memory: memoryview) -> None:
-        opener = Cipher(self._cipher, modes.GCM(next(self._received))).decryptor()
-        for part in _cut(memory, PART_BYTES):
-            _fill(self.sock, sealed := self._sealed[: len(part)])
-            opener.update_into(sealed, part)
-        _fill(self.sock, tag := self._sealed[:TAG_BYTES])
+        _fill(self.sock, sealed := self._sealed[: len(memory) + TAG_BYTES])
+        mode = modes.GCM(next(self._received), bytes(sealed[len(memory) :]))
+        opener = Cipher(self._cipher, mode).decryptor()
+        opener.update_into(sealed[: len(memory)], memory)
         try:
-            opener.finalize_with_tag(bytes(tag))
+            opener.finalize()
         except InvalidTag:
             raise ConnectionError("a copy of the state was changed on its way") from None
 
@@ -172,16 +168,14 @@ class Fetcher:
         self.beside = b""  # what a donor has sent with its share
         self.port, self.key = self._listener.getsockname()[1], secrets.token_bytes(32)
 
-    def meet(self, shares: int) -> Manifest:
-        while len(self._lines) < shares * STREAMS:
-            self._accept()
-        return self._lines[0][1]
-
     def fetch(
         self, shares: int, reusable: Mapping[str, torch.Tensor], may_be_late: Collection[object]
     ) -> Snapshot:
         """Tensors whose identities are in `may_be_late` are still arriving when it returns."""
-        lines, manifest = self._lines, self.meet(shares)
+        lines = self._lines
+        while len(lines) < shares * STREAMS:
+            self._accept()
+        manifest = lines[0][1]
         tensors = manifest.allocate(reusable)
         is_late = [skeleton.identity(tensor) in may_be_late for tensor in tensors]
         first, late = ([i for i, flag in enumerate(is_late) if flag == w] for w in (False, True))
@@ -256,7 +250,8 @@ class Fetcher:
             sock.close()
 
 
-def _cut(data: memoryview, size: int = snapshot.PIECE_BYTES) -> list[memoryview]:
+def _cut(data: memoryview) -> list[memoryview]:
+    size = snapshot.PIECE_BYTES
     return [data[start : start + size] for start in range(0, len(data), size)]
 
 

@@ -34,10 +34,10 @@ class Donor:
         self._used_keys: set[bytes] = set()  # the mesh may deliver a request twice
         runtime.on_serve = self._start
 
-    def prepare(self) -> tuple[Snapshot, Packer]:
+    def prepare(self) -> Snapshot:
         if not self._at_top.done():
             self._at_top.set_result((self._snapshot(), self._for_a_witness()))
-        return self._at_top.result()
+        return self._at_top.result()[0]
 
     def forget(self) -> None:
         """The state has moved on from its snapshot."""

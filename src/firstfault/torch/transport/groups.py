@@ -1,11 +1,11 @@
 """The group across replicas: one rank and its twins, for one view.
 
-It is formed, used and aborted. A group has a thread that forms it and follows its calls, and
-whoever aborts it just walks away. The tensors of a call that had not ended by then may be written
-to until that thread has ended, or on a GPU for longer.
+It is formed, used and aborted. Neither forming nor a Gloo call can be cancelled, so a group has a
+thread that does all its waiting, and whoever aborts it just walks away. The tensors of a call that
+had not ended by then may still be written to, and must never be used again.
 
-A thread that came back from PyTorch while the interpreter shuts down would abort the process. So
-before it exits, a rank waits for the threads of its groups.
+A thread that came back from Gloo while the interpreter shuts down would abort the process. So
+before it exits, a rank breaks the connections of its abandoned calls and waits for their threads.
 """
 
 import queue
@@ -13,20 +13,15 @@ import threading
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from math import inf
-from typing import NamedTuple, Protocol, TypeVar
+from typing import NamedTuple, Protocol
 
 import torch
 
-from firstfault.torch.transport.backends import Backend, Messages, Wait
+from firstfault.torch.transport.backends import Backend, Exchange, Gloo, Parts, Wait
 from firstfault.torch.transport.copying import Sockets
-from firstfault.torch.transport.links import Exchange
 from firstfault.torch.transport.nccl import Nccl
-from firstfault.torch.transport.self_test import SelfTest
-from firstfault.torch.transport.trees import Trees
 
-EXIT_WAIT_S = 2.0  # a thread that takes longer is in NCCL, whose peer will never answer
-
-T = TypeVar("T")
+EXIT_WAIT_S = 2.0  # a thread that takes longer is connecting to a peer that will never answer
 
 
 class Aborted(Exception):
@@ -36,21 +31,20 @@ class Aborted(Exception):
 class Needs(NamedTuple):
     """What a rank's gradients ask of its groups."""
 
+    size_bytes: int = 0
     gpu: torch.device | None = None  # that holds them, if they are to go over NCCL
-    self_test: SelfTest | None = None  # which NCCL must then pass
 
-    def form(
-        self, host: str, exchange: Exchange, index: int, size: int, sockets: Sockets
-    ) -> Backend:
-        trees = Trees(host, exchange, index, size, sockets)
-        backend: Backend = trees
+    def form(self, host: str, exchange: Exchange, index: int, size: int) -> Backend:
+        gloo = Gloo(host, exchange, index, size)
+        if size == 1:
+            return gloo
+        # Twins that differ in these will be refused, and must get that far.
+        alike = len(set(gloo.exchange(repr((self.size_bytes, not self.gpu)).encode()))) == 1
+        backend: Backend = Nccl(gloo, self.gpu) if alike and self.gpu else gloo
+        gloo.widen(self.size_bytes if alike and not self.gpu else 0)
         try:
-            # It also keeps any twin from having formed while another would try again.
-            gpu = self.gpu if trees.combine(b"+" * bool(self.gpu), min) and size > 1 else None
-            if gpu and (self.self_test is None or self.self_test.passes(trees, gpu)):
-                backend = Nccl(trees, gpu)
-                trees.combine(b"", min)
-        except (RuntimeError, OSError):
+            gloo.exchange(b"")  # so that none has formed while another would try again
+        except RuntimeError:
             backend.abort()
             raise
         return backend
@@ -71,7 +65,7 @@ class Group:
         number: int,
         ranks: Sequence[int],
         rank: int,
-        form: Callable[[Exchange, int, int, Sockets], Backend],
+        form: Callable[[Exchange, int, int], Backend],
         listener: Listener,
     ) -> None:
         self.number, self.ranks, self.index = number, ranks, ranks.index(rank)
@@ -83,8 +77,6 @@ class Group:
         self._cards: Mapping[int, bytes] | None = None
         self.is_over = False
         self.sockets = Sockets()  # of the copies of state that are made in it
-        self._links = Sockets()  # of the latest attempt to form
-        self._talking = threading.Lock()  # so that no link is closed under its user
         self.threads: list[threading.Thread] = []  # one for each attempt to form
         self.form()
 
@@ -105,9 +97,7 @@ class Group:
         """Or tries again, unless it has formed meanwhile."""
         with self._changed:
             if self._backend is None and not self.is_over:
-                self._links.close()
-                self._links = links = Sockets()
-                thread = threading.Thread(None, self._serve, "twins", [links], daemon=True)
+                thread = threading.Thread(target=self._serve, name="twins", daemon=True)
                 self.threads = [*filter(threading.Thread.is_alive, self.threads), thread]
                 self._cards = None
                 self._changed.notify_all()
@@ -134,22 +124,19 @@ class Group:
             self._cards = cards
             self._changed.notify_all()
 
-    def talk(self, call: Callable[[Messages], T]) -> T:
-        """It blocks. Sums may be under way, but no broadcast."""
-        try:
-            with self._talking:
-                return call(self.backend.messages)
-        except RuntimeError as error:
-            self._fail(error)
-            raise Aborted from None
-
     # Each operation returns a number for `wait_for`.
 
     def reduce(self, tensor: torch.Tensor) -> int:
         return self._begin(lambda backend: backend.reduce(tensor))
 
+    def gather(self, whole: torch.Tensor, part: torch.Tensor) -> int:
+        return self._begin(lambda backend: backend.gather(whole, part))
+
     def broadcast(self, tensor: torch.Tensor, root: int) -> int:
         return self._begin(lambda backend: backend.broadcast(tensor, root))
+
+    def swap(self, received: Parts, sent: Parts) -> int:
+        return self._begin(lambda backend: backend.swap(received, sent))
 
     def _begin(self, operation: Callable[[Backend], Wait]) -> int:
         try:
@@ -173,13 +160,12 @@ class Group:
             self._changed.notify_all()
         self._waits.put(None)
         self.sockets.close()
-        self._links.close()
         if backend := self._backend:
             backend.abort()
 
-    def _has_formed(self, links: Sockets) -> bool:
+    def _has_formed(self) -> bool:
         try:
-            backend = self._form(self._exchange, self.index, len(self.ranks), links)
+            backend = self._form(self._exchange, self.index, len(self.ranks))
         except (RuntimeError, OSError) as error:
             if not self.is_left_behind:
                 self._listener.unformed(self.number, error.with_traceback(None))
@@ -193,8 +179,8 @@ class Group:
         backend.close()
         return False
 
-    def _serve(self, links: Sockets) -> None:
-        if not self._has_formed(links):
+    def _serve(self) -> None:
+        if not self._has_formed():
             return
         try:
             self._listener.formed(self.number)
@@ -207,10 +193,9 @@ class Group:
         except RuntimeError as error:
             self._fail(error)
         self.abort()
-        with self._talking:
-            backend, self._backend = self._backend, None
-        if backend:
-            backend.close()
+        if self._backend:
+            self._backend.close()
+        self._backend = None
 
     def _fail(self, error: RuntimeError) -> None:
         if not self.is_over:
@@ -225,10 +210,15 @@ class Group:
                 raise RuntimeError("the group was given up while it formed")
             return self._cards.values()
 
+    def break_calls(self) -> None:
+        if backend := self._backend:
+            backend.break_calls()
+
 
 def end_threads(groups: Sequence[Group]) -> None:
     for group in groups:
         group.abort()
+        group.break_calls()
     give_up_s = time.monotonic() + EXIT_WAIT_S
     for thread in (each for group in groups for each in group.threads):
         thread.join(max(give_up_s - time.monotonic(), 0.0))

@@ -2,9 +2,7 @@
 
 The process is in no view yet, so nothing may wait for it. A twin copies its state as of a top
 into host memory beside its passes, holds its update only for that, and sends the copy afterwards.
-The process warms up on it, and copies the state again when it is let in. A prepared one may not
-read its own data yet, so it also gets what the twin would lend to a witness. So does a joiner
-whose copy was hidden, at the top of its second step, and that needs no state.
+The process warms up on it, and copies the state again when it is let in.
 """
 
 import secrets
@@ -18,7 +16,6 @@ from typing import NamedTuple
 
 import torch
 
-from firstfault.job.view import is_ticket
 from firstfault.rank.driver.core import RESEND_S
 from firstfault.rank.routes import Address, twin_for
 from firstfault.torch import skeleton
@@ -33,20 +30,12 @@ from firstfault.wire.network import bind
 ANSWER_S = 10.0  # for one twin, before the next is asked
 # A warm-up can do without the optimizers' state, which is most of it. Past this, it gets zeros.
 MAX_LATE_BYTES = 64 << 20
-COPY_BYTES_PER_S = 2e9  # into new host memory
-_NOTHING = Snapshot.of({})
 
 
 class Top(NamedTuple):
     state: Snapshot
-    for_a_witness: Callable[[], bytes]
     step: float  # infinite at a loop's end, since no later top may come
     late: Collection[object]  # as `State.needed_late`
-
-
-class Borrowed(NamedTuple):
-    state: Snapshot
-    for_a_witness: bytes
 
 
 class Lender:
@@ -54,7 +43,6 @@ class Lender:
         self._runtime, self._prepare = runtime, prepare
         self._changed = threading.Condition()
         self._top: Top | None = None
-        self._offered_s = self._lasted_s = 0.0  # when that was, and for how long the last one was
         self._asked: dict[int, tuple[Borrow, float]] = {}  # by rank, with when it gives up
         self._used_keys: set[bytes] = set()  # the mesh may deliver a request twice
         self._copies = 0  # that are being made
@@ -66,14 +54,12 @@ class Lender:
 
     def offer(self, top: Top) -> None:
         with self._changed:
-            self._offered_s = self._offered_s if self._top else time.monotonic()
             self._top = top
             self._start_due()
 
     def withdraw(self) -> None:
         """Returns once the state may change."""
         with self._changed:
-            self._lasted_s = time.monotonic() - self._offered_s if self._top else self._lasted_s
             self._top = None
             self._changed.wait_for(lambda: not self._copies)
 
@@ -82,7 +68,7 @@ class Lender:
             if borrow.key not in self._used_keys:
                 self._used_keys.add(borrow.key)
                 self._asked[borrow.sender.rank] = borrow, time.monotonic() + ANSWER_S
-            self._start_due()
+                self._start_due()
             if self._asked and not self._top:
                 self._runtime.order(self._prepare)
 
@@ -90,23 +76,15 @@ class Lender:
         for rank, (borrow, until_s) in list(self._asked.items()):
             if time.monotonic() > until_s:
                 del self._asked[rank]
-            elif self._top and self._top.step >= borrow.step and not self._is_late(borrow):
+            elif self._top and self._top.step >= borrow.step:
                 del self._asked[rank]
                 self._copies += 1
                 work = threading.Thread(target=self._lend, args=[borrow, self._top], name="lender")
                 work.daemon = True
                 work.start()
 
-    def _is_late(self, borrow: Borrow) -> bool:
-        """Whether a copy would hold up an update that is about to come, and so a new top."""
-        if borrow.only_inputs or (top := self._top) is None:
-            return False
-        early = (each for each in top.state.tensors if skeleton.identity(each) not in top.late)
-        left_s = self._offered_s + self._lasted_s - time.monotonic()
-        return 0 < left_s < min(sum(each.nbytes for each in early) / COPY_BYTES_PER_S, ANSWER_S / 2)
-
     def _lend(self, borrow: Borrow, top: Top) -> None:
-        runtime, (manifest, tensors) = self._runtime, _NOTHING if borrow.only_inputs else top.state
+        runtime, (manifest, tensors) = self._runtime, top.state
         try:
             late = [i for i, each in enumerate(tensors) if skeleton.identity(each) in top.late]
             left_out = set(late if sum(tensors[i].nbytes for i in late) > MAX_LATE_BYTES else ())
@@ -115,23 +93,19 @@ class Lender:
             # With no room for a copy, the weights may be of more than one step.
             if copy := memory.stage(Snapshot(manifest, sent), runtime.job.ranks_per_host):
                 pieces = list(copy.tensors[0].split([len(piece) for piece in pieces]))
-            lends = borrow.only_inputs or is_ticket(borrow.sender.generation)
-            beside = top.for_a_witness() if lends else b""
         finally:
             with self._changed:
                 self._copies -= 1
                 self._changed.notify_all()
-        if (borrower := runtime.address_of(borrow.sender)) is None:
-            return
         with suppress(OSError):  # it asks again
-            to = runtime.mesh.locate(borrower)
+            to = runtime.mesh.locate(runtime.address(borrow.sender.rank))
             with socket.create_connection(to._replace(port=borrow.port), ANSWER_S) as sock:
                 line = Line(sock, borrow.key, 0, is_donor=True)
-                line.send_value((manifest, sorted(left_out), beside))
+                line.send_value((manifest, sorted(left_out)))
                 line.send_pieces(pieces)
 
 
-def borrow(runtime: Runtime, step: int, reusable: Mapping[str, torch.Tensor]) -> Borrowed:
+def borrow(runtime: Runtime, step: int, reusable: Mapping[str, torch.Tensor]) -> Snapshot:
     """As of the top of that step, or of any. It waits while no twin is in a loop."""
     for turn in count():
         with runtime.tracker.long_section(2 * ANSWER_S), suppress(OSError):
@@ -142,21 +116,13 @@ def borrow(runtime: Runtime, step: int, reusable: Mapping[str, torch.Tensor]) ->
     raise AssertionError
 
 
-def borrow_inputs(runtime: Runtime, lender: int, step: int) -> bytes:
-    """What that rank would lend to a witness, or nothing if it does not answer."""
-    with runtime.tracker.long_section(2 * ANSWER_S), suppress(OSError):
-        return _borrow_from(runtime, runtime.address(lender), step, None).for_a_witness
-    return b""
-
-
 def _borrow_from(
-    runtime: Runtime, twin: Address, step: int, reusable: Mapping[str, torch.Tensor] | None
-) -> Borrowed:
+    runtime: Runtime, twin: Address, step: int, reusable: Mapping[str, torch.Tensor]
+) -> Snapshot:
     key, give_up_s = secrets.token_bytes(32), time.monotonic() + ANSWER_S
     with bind(peers.Address(runtime.mesh.address.host, 0)) as listener:
         listener.settimeout(RESEND_S)
-        request = Borrow(runtime.sender, step, listener.getsockname()[1], key, reusable is None)
-        sock = None
+        request, sock = Borrow(runtime.sender, step, listener.getsockname()[1], key), None
         while sock is None:
             is_gone = not runtime.driver.latest.trains(runtime.topology.replica(twin[1]))
             if is_gone or time.monotonic() > give_up_s:
@@ -164,19 +130,19 @@ def _borrow_from(
             runtime.mesh.send([twin], request)
             with suppress(TimeoutError):
                 sock, _ = listener.accept()
-    return _receive(sock, key, reusable or {}, runtime.position.move)
+    return _receive(sock, key, reusable, runtime.position.move)
 
 
 def _receive(
     sock: socket.socket, key: bytes, reusable: Mapping[str, torch.Tensor], moved: Callable[[], None]
-) -> Borrowed:
+) -> Snapshot:
     with sock:
         sock.settimeout(ANSWER_S)
         line = Line(sock, key, 0, is_donor=False)
-        manifest, left_out, beside = line.receive_value(tuple[Manifest, set[int], bytes])
+        manifest, left_out = line.receive_value(tuple[Manifest, set[int]])
         tensors = manifest.allocate(reusable)
         sent = [each for index, each in enumerate(tensors) if index not in left_out]
         line.receive_pieces(snapshot.pieces(sent), moved)
     for index in left_out:
         tensors[index].zero_()
-    return Borrowed(Snapshot(manifest, tensors), beside)
+    return Snapshot(manifest, tensors)

@@ -1,4 +1,4 @@
-"""A group across replicas whose gradients stay on the GPU. `Trees` carries the rest.
+"""A group across replicas whose gradients stay on the GPU. Gloo carries the rest.
 
 What NCCL does, and what follows from it:
 
@@ -7,12 +7,10 @@ What NCCL does, and what follows from it:
   but no step is decided without the vote of the rank that aborted.
 - A peer that stops while a communicator forms hangs the others, with no way out. So it forms on
   the group's thread, which can be left behind, and makes all its connections there.
-- Aborting is safe only if the communicator is non-blocking, and no thread is in a call of it.
 - Aborting takes half a second, so it has a thread of its own. That starts with the group, since
   Python 3.12.0 to 3.12.2 start none once the script has ended.
 - Kernels of two communicators can deadlock if ranks launch them in different orders. So the
-  script's own thread launches each operation, which never blocks it, and NCCL is told to keep
-  that order.
+  script's own thread launches each operation, which never blocks it.
 - A kernel spins until every twin has launched its own. Whoever waits for the whole device meanwhile
   waits for them, so the rank's position must say so.
 - PyTorch ends a process whose communicator has failed, unless it is told not to.
@@ -32,13 +30,11 @@ import torch.distributed as dist
 
 from firstfault.job.spec import Job
 from firstfault.rank.watch.cuda import SUCCESS, allow_calls_during_captures
-from firstfault.torch.transport.backends import TIMEOUT, Wait
-from firstfault.torch.transport.trees import Trees
+from firstfault.torch.transport.backends import TIMEOUT, Gloo, Wait
 from firstfault.wire.network import bind
 from firstfault.wire.peers import Address, is_loopback, parse_address
 
 HIGH_PRIORITY = -1
-LAUNCH_S = 1.0  # far longer than a launch takes
 
 
 def is_available() -> bool:
@@ -56,7 +52,6 @@ def outlive_failures() -> None:
         TORCH_NCCL_WAIT_TIMEOUT_DUMP_MILSEC="1",
     )
     os.environ.setdefault("NCCL_RUNTIME_CONNECT", "0")  # or a first operation waits for its peers
-    os.environ.setdefault("NCCL_LAUNCH_ORDER_IMPLICIT", "1")
 
 
 def allow_shared_gpus(job: Job, rank: int, host: str) -> None:
@@ -67,57 +62,32 @@ def allow_shared_gpus(job: Job, rank: int, host: str) -> None:
 
 
 class Nccl:
-    """A backend that gives the communicator what is on its GPU."""
-
-    def __init__(self, trees: Trees, device: torch.device) -> None:
-        self._trees, self._device = trees, device
-        self.messages = trees
-        self._communicator = Communicator(shared_store(trees), trees.index, trees.size, device)
-
-    @property
-    def on_device_since_s(self) -> float:
-        return self._communicator.on_device_since_s
-
-    def home(self, device: torch.device) -> torch.device:
-        return device if device == self._device else self._trees.home(device)
-
-    def reduce(self, tensor: torch.Tensor) -> Wait:
-        return self._carrier(tensor).reduce(tensor)
-
-    def broadcast(self, tensor: torch.Tensor, root: int) -> Wait:
-        return self._carrier(tensor).broadcast(tensor, root)
-
-    def abort(self) -> None:
-        self._communicator.abort()
-        self._trees.abort()
-
-    def close(self) -> None:
-        self._trees.close()
-        self._communicator.close()
-
-    def _carrier(self, tensor: torch.Tensor) -> "Communicator | Trees":
-        return self._communicator if tensor.device == self._device else self._trees
-
-
-class Communicator:
-    def __init__(self, store: Any, index: int, size: int, device: torch.device) -> None:
+    def __init__(self, gloo: Gloo, device: torch.device) -> None:
         """Returns once every twin has connected."""
-        self._device, self.on_device_since_s = device, inf
-        self._given_up, self._launching = threading.Event(), threading.Lock()
+        self._gloo, self._device = gloo, device
+        self.gather, self.swap, self.break_calls = gloo.gather, gloo.swap, gloo.break_calls
+        self.on_device_since_s = inf
+        self._given_up = threading.Event()
         allow_calls_during_captures()
         torch.cuda.set_device(device)
         options = dist.ProcessGroupNCCL.Options()
-        options._timeout, options.config.blocking = TIMEOUT, 0
-        self._group = dist.ProcessGroupNCCL(store, index, size, options)
+        options._timeout = TIMEOUT
+        self._group = dist.ProcessGroupNCCL(_store(gloo), gloo.index, gloo.size, options)
         self._group.eager_connect_single_device(device)
-        self.reduce(torch.empty(0, device=device))  # it waits for the connections, with no kernel
         self._aborting = threading.Thread(target=self._abort, name="abort", daemon=True)
         self._aborting.start()
 
+    def home(self, device: torch.device) -> torch.device:
+        return device if device == self._device else self._gloo.home(device)
+
     def reduce(self, tensor: torch.Tensor) -> Wait:
+        if tensor.device != self._device:
+            return self._gloo.reduce(tensor)
         return self._begin(self._group.allreduce, tensor, dist.AllreduceOptions())
 
     def broadcast(self, tensor: torch.Tensor, root: int) -> Wait:
+        if tensor.device != self._device:
+            return self._gloo.broadcast(tensor, root)
         options = dist.BroadcastOptions()
         options.rootRank = root
         return self._begin(self._group.broadcast, tensor, options)
@@ -126,26 +96,25 @@ class Communicator:
         self._given_up.set()
 
     def close(self) -> None:
+        self._gloo.close()
         self._aborting.join()
 
     def _abort(self) -> None:
         self._given_up.wait()
         allow_calls_during_captures()
-        if self._launching.acquire(timeout=LAUNCH_S):  # a launch that is stuck needs the abort
-            self._launching.release()
         with suppress(RuntimeError):
             self._group.abort()
 
     def _begin(self, launch: Callable[..., Any], tensor: torch.Tensor, options: Any) -> Wait:
         """The operation follows the caller's stream, which does not wait for it in turn."""
+        self._check()
         stream = _stream(self._device)
         reached, ended = torch.cuda.Event(blocking=True), torch.cuda.Event(blocking=True)
         stream.wait_stream(torch.cuda.current_stream(self._device))
         reached.record(stream)
         tensor.record_stream(stream)
         options.asyncOp = False  # so that it runs on this stream, and not on one of the group's
-        with self._launching, torch.cuda.stream(stream):
-            self._check()
+        with torch.cuda.stream(stream):
             launch([tensor], options)
         ended.record(stream)
 
@@ -171,11 +140,11 @@ def _stream(device: torch.device) -> Any:
     return torch.cuda.Stream(device, HIGH_PRIORITY)
 
 
-def shared_store(trees: Trees) -> Any:
+def _store(gloo: Gloo) -> Any:
     """The first twin serves it, on its training address alone."""
-    listener = bind(Address(trees.host, 0)) if trees.index == 0 else None
-    own = Address(trees.host, listener.getsockname()[1]) if listener else ""
-    address = parse_address(trees.exchange(str(own).encode())[0].decode(), 0)
+    listener = bind(Address(gloo.host, 0)) if gloo.index == 0 else None
+    own = Address(gloo.host, listener.getsockname()[1]) if listener else ""
+    address = parse_address(gloo.exchange(str(own).encode())[0].decode(), 0)
     descriptor = listener.detach() if listener else None
     return dist.TCPStore(
         *address, None, bool(listener), TIMEOUT, False, master_listen_fd=descriptor

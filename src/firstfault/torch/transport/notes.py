@@ -38,15 +38,6 @@ class Borrow(Signed, frozen=True):
     step: int
     port: int
     key: bytes
-    only_inputs: bool = False  # from a witness that holds the state already
-
-
-class Gather(Signed, frozen=True):
-    """To a twin that loads the same checkpoint. With no port, the sender is done with that lap."""
-
-    lap: int
-    port: int = 0
-    key: bytes = b""
 
 
 class HowFar(Signed, frozen=True):
@@ -59,4 +50,4 @@ class Passed(Signed, frozen=True):
     moment: tuple[float, int]
 
 
-Note = Meet | Ask | Told | Pull | Borrow | Gather | HowFar | Passed
+Note = Meet | Ask | Told | Pull | Borrow | HowFar | Passed

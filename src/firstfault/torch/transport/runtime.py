@@ -18,10 +18,8 @@ from typing import Any, NoReturn, TypeVar
 from msgspec.structs import replace
 
 from firstfault.config.cluster import Config
-from firstfault.job.code import NEW_CODE
-from firstfault.job.spec import Job
-from firstfault.job.view import View, is_ticket
-from firstfault.job.worlds import Worlds
+from firstfault.job.topology import Topology
+from firstfault.job.view import View
 from firstfault.rank.driver import effects
 from firstfault.rank.driver.core import RESEND_S, Driver
 from firstfault.rank.driver.effects import Effect
@@ -35,7 +33,6 @@ from firstfault.torch.transport.groups import Group
 from firstfault.torch.transport.mesh import Mesh, Message
 from firstfault.torch.transport.notes import Ask, Borrow, HowFar, Note, Passed, Told
 from firstfault.torch.transport.position import Position
-from firstfault.torch.transport.ties import Ties
 
 LOOK_S = 0.1
 RESTART_S = 300.0  # for coordinators to act on a request to be restarted
@@ -52,17 +49,11 @@ class Runtime:
             publisher.tracker,
             publisher.client.assignment,
         )
-        # From here on, a "replica" is a whole world. Only `ties` knows better.
-        self.worlds = Worlds(self.client.orders()[0])
-        self.topology, view = self.worlds.topology, self._ordered()
-        self.topology.set_replicas(view.span or self.job.dp)
-        self.first_size = view.first_size or self.job.dp  # which no resize changes
-        self.ties = Ties(self.worlds, assignment.rank, self.tracker)
-        sender = Sender(assignment.rank, assignment.generation, secrets.randbits(63))
-        self.driver = Driver(self.topology, sender, view, assignment.host, checkpoint_steps)
+        self.job, view = self.client.orders()
+        self.topology = Topology(self.job)
+        self.sender = Sender(assignment.rank, assignment.generation, secrets.randbits(63))
+        self.driver = Driver(self.topology, self.sender, view, assignment.host, checkpoint_steps)
         self.replica, self.shard = self.driver.replica, self.topology.shard(assignment.rank)
-        self.code = view.code_of(self.replica, assignment.generation).number
-        self.may_grow = True
         if (agents := Path(assignment.run_dir, CREDENTIALS)).is_symlink():
             config = config.model_copy(update={"credentials": agents})
         self.mesh = Mesh(
@@ -84,40 +75,6 @@ class Runtime:
         self._unformed: int | None = None  # the latest group whose failure to form was logged
         self.position = Position(publisher, self.driver, self._changed)
 
-    @property
-    def sender(self) -> Sender:
-        return self.driver.sender
-
-    @property
-    def job(self) -> Job:
-        return self.topology.job
-
-    @property
-    def size(self) -> int:
-        """The job's replicas, less any that a resize has retired."""
-        return self.driver.latest.size or self.job.dp
-
-    @property
-    def is_single(self) -> bool:
-        """Whether no twin is to be expected."""
-        return self.size == 1
-
-    @property
-    def is_updated(self) -> bool:
-        """Whether it runs the new code of a rollout that is under way."""
-        new = self.driver.latest.new_code
-        return new is not None and new.number == self.code
-
-    @property
-    def has_twins_of_other_code(self) -> bool:
-        view = self.driver.view
-        return len({replica in view.updated for replica in view.members(self.job)}) > 1
-
-    @property
-    def is_canary(self) -> bool:
-        """Whether that code has to train as the old does."""
-        return self.is_updated and not self.driver.latest.is_accepted
-
     def start(self) -> None:
         self.mesh.start()
         loop = self.mesh.loop
@@ -134,39 +91,16 @@ class Runtime:
     def address(self, rank: int) -> Address:
         return address(self.topology, self.driver.latest, rank)
 
-    def address_of(self, sender: Sender) -> Address | None:
-        """Even if it is a prepared process. None if that is no longer wanted."""
-        latest = self.driver.latest
-        view = latest.as_prepared(sender.generation) if is_ticket(sender.generation) else latest
-        return address(self.topology, view, sender.rank) if view else None
-
-    def await_plan(self) -> None:
-        """For a prepared process that can go no further while its original trains."""
-        self.position.publish(prepared="waiting")
-        with self._changed:
-            self._changed.wait_for(lambda: not self.driver.awaits_a_plan)
-        self.position.move()
-
     def say(self, text: str) -> None:
         self.client.log([f"firstfault: {text}"])
 
     def restart(self, why: str) -> NoReturn:
         """Has this replica started again, with no host blamed."""
-        self.say(f"replica {self.ties.replica} must start again, since {why}")
+        self.say(f"replica {self.replica} must start again, since {why}")
         self.position.publish(restart=why)
         with self.tracker.long_section(RESTART_S):
             while True:
                 time.sleep(RESTART_S)
-
-    def halt_rollout(self, why: str) -> NoReturn:
-        """Has this replica started again on the old code, and the rollout paused."""
-        self.restart(f"{NEW_CODE} {why}")
-
-    def refuse(self, why: str) -> None:
-        """Fails the job, unless this is a rollout's new code."""
-        if self.is_updated:
-            self.halt_rollout(f"was refused: {' '.join(why.split())}")
-        self.position.publish(refusal=why)
 
     # The driver.
 
@@ -243,11 +177,6 @@ class Runtime:
                 self._changed.wait()
             return note  # type: ignore[no-any-return]
 
-    def heard(self, kind: type[T], rank: int) -> T | None:
-        """Its latest note of that kind."""
-        with self._changed:
-            return self._notes.get((kind, rank))
-
     def ask_how_far(self, rank: int) -> None:
         self.mesh.send([self.address(rank)], HowFar(self.sender))
 
@@ -290,7 +219,6 @@ class Runtime:
             case effects.Learned():
                 self.mesh.keep_only(lambda peer: peer == self.address(peer[1]))
                 self.on_view(effect.view)
-                self._changed.notify_all()
             case effects.Form():
                 form = partial(self.needs.form, self.mesh.address.host)
                 group = Group(effect.group, effect.ranks, self.sender.rank, form, self)
@@ -304,16 +232,13 @@ class Runtime:
                 self._changed.notify_all()
             case effects.Serve():
                 self.on_serve(effect, self._groups[-1])
-            case effects.Refused() | effects.Fenced() | effects.Adopted():
-                pass  # the first shows in the position, and the agent knows of the others
+            case effects.Refused() | effects.Fenced():
+                pass  # the one shows in the position, and the agent acts on the other
             case _:
                 self.order(effect)
 
-    def _ordered(self) -> View:
-        return self.worlds.view(self.client.orders()[1])
-
     def _learn(self) -> None:
-        self.tell(self.driver.learn, self._ordered(), self.client.assignment.host)
+        self.tell(self.driver.learn, self.client.orders()[1], self.client.assignment.host)
 
     def _resend(self) -> None:
         if self.driver.unanswered:
@@ -331,9 +256,6 @@ class Runtime:
                 return
             if not isinstance(message, Note):
                 self.tell(self.driver.receive, message)
-            elif is_ticket(message.sender.generation) and isinstance(message, Ask | Borrow):
-                if self.address_of(message.sender) == (host, message.sender.rank):  # it only reads
-                    self._take_note(host, message)
             elif not self.driver.fence.refuse(message.sender):
                 self._take_note(host, message)
 
@@ -350,7 +272,7 @@ class Runtime:
         elif not isinstance(note, Ask):
             self._notes[type(note), rank] = note
         elif shown and shown.loop > note.after and note.host == host and trains:
-            course = replace(shown, own={}, own_patches={}).encode()
+            course = replace(shown, own={}).encode()
             self.mesh.send([(host, rank)], Told(self.sender, course, note.sender))
         self._changed.notify_all()
 

@@ -1,7 +1,7 @@
 """Makes a replica the default `torch.distributed` world, whose operations are then watched.
 
 A replica lives and dies whole. So its world is an ordinary one, which is never aborted or formed
-again, and its first rank serves its store. Replicas that are tied together share one.
+again, and its first rank serves its store.
 """
 
 import os
@@ -38,7 +38,7 @@ _ONE_WORLD = (
 class World:
     def __init__(self, runtime: Runtime, reduce_over: str) -> None:
         self._runtime, topology = runtime, runtime.topology
-        self._ranks = sorted(topology.ranks_of(runtime.replica), key=topology.shard)
+        self._ranks = topology.ranks_of(runtime.replica)
         if dist.is_initialized() and dist.get_world_size() != topology.shards:
             raise RefusalError(_ONE_WORLD)
         self.reduces_over_nccl = reduce_over == "nccl" and nccl.is_available()
@@ -46,7 +46,7 @@ class World:
             nccl.allow_shared_gpus(runtime.job, runtime.sender.rank, runtime.mesh.address.host)
         if self.reduces_over_nccl:
             nccl.outlive_failures()
-        part = Part(group_channel("join", sorted(self._ranks)), "init_process_group")
+        part = Part(group_channel("join", self._ranks), "init_process_group")
         blocked(runtime.tracker, runtime.tracker.begin((part,)), self._form)
         intercept.install()
         _refuse_a_second_world(topology.shards)
@@ -76,13 +76,8 @@ class World:
                 backend, store=self._store, rank=runtime.shard, world_size=size, timeout=TIMEOUT
             )
         shards, width = range(size), runtime.topology.width
-        tp, stride = runtime.job.tp, runtime.worlds.plain.width
-        self.tensor_group = self._split([shards[s : s + tp] for s in shards[::tp]])
+        self.tensor_group = self._split([shards[s : s + width] for s in shards[::width]])
         self.pipeline_group = self._split([shards[s::width] for s in range(width)])
-        tied = [shards[s : s + width][at::stride] for s in shards[::width] for at in range(stride)]
-        self.tied_group = self._split(tied)
-        if runtime.ties.size > 1:
-            runtime.ties.group = self._split(tied, "gloo")
 
     def _meet(self) -> dist.Store:
         runtime, first = self._runtime, self._ranks[0]
@@ -98,8 +93,8 @@ class World:
             host, port, None, True, TIMEOUT, False, master_listen_fd=listener.detach()
         )
 
-    def _split(self, parts: Sequence[Sequence[int]], backend: str | None = None) -> Any:
-        own, _ = dist.new_subgroups_by_enumeration(list(map(list, parts)), TIMEOUT, backend)
+    def _split(self, parts: Sequence[Sequence[int]]) -> Any:
+        own, _ = dist.new_subgroups_by_enumeration(list(map(list, parts)), timeout=TIMEOUT)
         tables = dist.distributed_c10d._world.pg_group_ranks
         tables[own] = _EitherRank(tables[own], self._ranks)
         return own

@@ -91,7 +91,7 @@ async function load(chosen) {
   const key = `${cells.ledger}/${shown}`;
   if (shown) order(shown, key);
   const [layout, incident, why] = await Promise.all([
-    sameJob && status.replicas === grid.layout.places.length ? grid.layout : get("layout"),
+    sameJob ? grid.layout : get("layout"),
     shown ? section(`incidents/${shown}`, (detail) => incidentView(detail, orderings.get(key)))
       : el("p", { class: "dim" }, asked === null ? "There has been no incident." : `There is no incident ${asked}.`),
     // A browser would read a name of dots or slashes as a step in the path.
@@ -170,14 +170,11 @@ const quorumView = ({ has_quorum: ok, members, name }) => [
       (member.state === "voting" ? "" : ` ${member.state.replace("_", " ")}`), member.state)),
 ];
 
-const bannerView = ({ condition, headline, attention, suspects, operations, codes, successors, notes }) => [
+const bannerView = ({ condition, headline, attention, suspects, notes }) => [
   el("h1", {}, headline, el("span", {}, attention.length ? "Act now:"
     : !["stalled", "unheard"].includes(condition) && "Nothing needs you now.")),
   attention.map((text) => el("p", { class: "act" }, prose(text))),
   suspects.map(({ hosts, because }) => el("p", {}, "Suspect, not blamed: ", hostLinks(hosts), because)),
-  operations.map(({ text }) => el("p", {}, `Under way: ${text}`)),
-  codes.map(({ text }) => el("p", {}, `Code of ${text}`)),
-  successors.map(({ text }) => el("p", { class: "dim" }, text)),
   notes.map((text) => el("p", { class: "dim" }, prose(text))),
 ];
 
@@ -213,8 +210,8 @@ const older = (list, shown) =>
 function incidentsView(incidents, shown) {
   const row = (one) =>
     incidentLink(one.number, { class: `row ${one.number === shown ? "chosen" : ""}`, "data-key": one.number },
-      el("b", {}, `${one.number}. ${one.switches.slice(0, 2).join(", ") || one.hosts.slice(0, 2).join(", ") || one.outcome}`),
-      one.switches.length ? ` (${one.hosts.length} hosts)` : one.hosts.length > 2 && ` +${one.hosts.length - 2}`, one.claim && pill(one.broken.length ? "fault" : one.claim), pill(one.status),
+      el("b", {}, `${one.number}. ${one.hosts.slice(0, 2).join(", ") || one.outcome}`),
+      one.hosts.length > 2 && ` +${one.hosts.length - 2}`, one.claim && pill(one.broken.length ? "fault" : one.claim), pill(one.status),
       one.closed && pill(one.cleared_by ? "cleared" : one.closed),
       el("small", {}, time(one.wall_ns), one.cost.brief && ` · ${one.cost.brief} lost${one.cost.settled ? "" : " so far"}`));
   return [
