@@ -14,6 +14,7 @@ import time
 from concurrent.futures import Future
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from math import inf
 from pathlib import Path
 
@@ -21,6 +22,7 @@ import msgspec
 import structlog
 
 from firstfault.files import replace_file
+from firstfault.tasks import start_thread
 from firstfault.wire.peers import is_ip_address
 
 FRESH_S = 5.0
@@ -88,7 +90,11 @@ class AddressBook:
             if entry.lookup is None and is_due and self._room.acquire(blocking=False):
                 entry.lookup, entry.looked_at_s = Future(), now_s
                 entry.lookup.set_running_or_notify_cancel()  # so that no waiter can cancel it
-                threading.Thread(target=self._look_up, args=(name, entry), daemon=True).start()
+                try:
+                    start_thread("look-up", partial(self._look_up, name, entry))
+                except OSError as error:
+                    entry.lookup, entry.error = None, error
+                    self._room.release()
             return entry.lookup
 
     def is_failing(self, name: str) -> bool:
@@ -144,7 +150,7 @@ class AddressBook:
             choices = [str(each[4][0]) for each in found]
         except OSError as failure:
             error = failure
-        except UnicodeError:  # a label is empty or too long
+        except ValueError:  # a label is empty or too long, or holds a null
             error = socket.gaierror(socket.EAI_NONAME, "it is not a name")
         if error and not entry.error:
             _log.warning("cannot look up", name=name, keeping=entry.address, error=str(error))

@@ -16,6 +16,7 @@ from typing import Any
 
 import structlog
 
+from firstfault import tasks
 from firstfault.wire import tls
 from firstfault.wire.addresses import AddressBook
 from firstfault.wire.connection import Allowed, Connection, Gate
@@ -198,7 +199,7 @@ class PeerLink:
         self._told: Trust | None = None
         self._loop = asyncio.get_running_loop()
         self._wake = asyncio.Event()
-        self._task = self._loop.create_task(self._stay_connected())
+        self._task = tasks.keep_running(f"the link to {peer}", self._stay_connected, self._failed)
 
     @property
     def connected(self) -> bool:
@@ -234,6 +235,9 @@ class PeerLink:
         self._task.cancel()
         if self._connection is not None:
             self._connection.abort()
+
+    def _failed(self, reason: str) -> None:
+        self.trouble = reason
 
     async def _stay_connected(self) -> None:
         while True:
