@@ -5,7 +5,7 @@ from typing import Literal
 from msgspec import Struct
 
 APART_TIMES = 10.0  # the noise, before two gradients differ
-MAX_KEPT = 3  # of a rank's latest comparisons
+MAX_KEPT = 3  # of a rank's latest comparisons, beside its first of each kind
 MAX_TENSORS = 3
 
 

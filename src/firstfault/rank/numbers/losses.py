@@ -48,8 +48,11 @@ class Losses:
             )
 
     def _keep(self, lost: Comparison) -> bool:
+        """The first of each kind stays, since many steps may pass between two heartbeats."""
         is_new = (key := (lost.kind, lost.step, lost.batch)) not in self._kept
-        self._kept = dict([*(self._kept | {key: lost}).items()][-MAX_KEPT:])
+        kept = [*(self._kept | {key: lost}).items()]
+        firsts = {each[1].kind: each for each in reversed(kept)}.values()
+        self._kept = dict(each for each in kept if each in (*firsts, *kept[-MAX_KEPT:]))
         return is_new
 
     def comparison(
