@@ -54,6 +54,7 @@ class Place(Struct, frozen=True, array_like=True):
     waited: tuple[str, ...] = ()  # the metrics that were shared between steps
     is_left_out: bool = False  # it is of another replica's batch, and its own is dealt again
     is_spoiled: bool = False  # it is of its own, which is skipped
+    items: bytes = b""  # a digest of what its streams gave, in a loop's first steps
 
     @property
     def counts(self) -> bool:
