@@ -6,7 +6,9 @@ waiting for the kernels.
 """
 
 import queue
+import tempfile
 import threading
+import uuid
 from contextlib import nullcontext, suppress
 from functools import partial
 from types import SimpleNamespace
@@ -47,11 +49,18 @@ class Communicator:
     Options = SimpleNamespace
 
     def __init__(self, store, index, size, options):
-        self._form = partial(dist.ProcessGroupGloo, store, index, size)
+        self._store, self._index, self._size = dist.PrefixStore("", store), index, size
         self._is_aborted = threading.Event()
 
     def eager_connect_single_device(self, device):
-        self._gloo = self._form()
+        """The first twin only sets an id, and the others only get it. They meet by that id."""
+        if self._index == 0:
+            self._store.set("0", unique := f"{tempfile.gettempdir()}/nccl-{uuid.uuid4()}")
+        else:
+            unique = self._store.get("0").decode()
+        self._gloo = dist.ProcessGroupGloo(
+            dist.FileStore(unique, self._size), self._index, self._size
+        )
         _kept.append(self._gloo)
 
     def allreduce(self, tensors, options):

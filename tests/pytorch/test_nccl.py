@@ -45,6 +45,22 @@ def test_an_operation_that_ends_only_by_an_abort_is_not_taken_for_a_result(twins
     twins[1].wait_for(twins[1].reduce(torch.ones(3)))  # or Gloo's sum would be left behind
 
 
+def test_a_group_forms_without_the_store_that_waits_for_name_servers(monkeypatch, request):
+    made, plain = [], torch.distributed.TCPStore
+    monkeypatch.setattr(
+        torch.distributed,
+        "TCPStore",
+        lambda *given, **named: made.append(given) or plain(*given, **named),
+    )
+    groups = request.getfixturevalue("twins")
+    tensors = [torch.ones(3), torch.ones(3)]
+    calls = [group.reduce(tensor) for group, tensor in zip(groups, tensors, strict=True)]
+    for group, call in zip(groups, calls, strict=True):
+        group.wait_for(call)
+    assert [tensor.tolist() for tensor in tensors] == [[2.0] * 3] * 2
+    assert not made
+
+
 @pytest.mark.job
 def test_a_twin_that_stops_as_the_group_forms_hangs_nobody(run, tmp_path, monkeypatch):  # noqa: F811
     monkeypatch.setenv("SCRIPT", str(test_transformer.SCRIPT))

@@ -112,13 +112,13 @@ class Gloo:
         options = dist.ProcessGroupGloo._Options()
         options._devices = [dist.ProcessGroupGloo.create_device(hostname=self.host)]
         options._timeout, options._threads = TIMEOUT, 2
-        store = _Cards(exchange)
+        store = Cards(exchange)
         lane = dist.ProcessGroupGloo(store, self.index, self.size, options)
         store.exchange()  # the others await a card even from a rank that needs none
         return lane
 
 
-class _Cards(dist.Store):  # type: ignore[misc]
+class Cards(dist.Store):  # type: ignore[misc]
     """The store that Gloo forms through. What it sets before it first waits is its card."""
 
     def __init__(self, exchange: Exchange) -> None:

@@ -30,9 +30,8 @@ import torch.distributed as dist
 
 from firstfault.job.spec import Job
 from firstfault.rank.watch.cuda import SUCCESS, allow_calls_during_captures
-from firstfault.torch.transport.backends import TIMEOUT, Gloo, Wait
-from firstfault.wire.network import bind
-from firstfault.wire.peers import Address, is_loopback, parse_address
+from firstfault.torch.transport.backends import TIMEOUT, Cards, Gloo, Wait
+from firstfault.wire.peers import is_loopback
 
 HIGH_PRIORITY = -1
 
@@ -72,7 +71,8 @@ class Nccl:
         torch.cuda.set_device(device)
         options = dist.ProcessGroupNCCL.Options()
         options._timeout = TIMEOUT
-        self._group = dist.ProcessGroupNCCL(_store(gloo), gloo.index, gloo.size, options)
+        self._store = _store(gloo)  # PyTorch does not keep its Python half alive
+        self._group = dist.ProcessGroupNCCL(self._store, gloo.index, gloo.size, options)
         self._group.eager_connect_single_device(device)
         self._aborting = threading.Thread(target=self._abort, name="abort", daemon=True)
         self._aborting.start()
@@ -140,12 +140,14 @@ def _stream(device: torch.device) -> Any:
     return torch.cuda.Stream(device, HIGH_PRIORITY)
 
 
-def _store(gloo: Gloo) -> Any:
-    """The first twin serves it, on its training address alone."""
-    listener = bind(Address(gloo.host, 0)) if gloo.index == 0 else None
-    own = Address(gloo.host, listener.getsockname()[1]) if listener else ""
-    address = parse_address(gloo.exchange(str(own).encode())[0].decode(), 0)
-    descriptor = listener.detach() if listener else None
-    return dist.TCPStore(
-        *address, None, bool(listener), TIMEOUT, False, master_listen_fd=descriptor
-    )
+class _Ids(Cards):
+    """The store that NCCL forms through. A twin sets one id at most, and need not read any."""
+
+    def set(self, key: str, value: bytes) -> None:
+        super().set(key, value)
+        self.exchange()
+
+
+def _store(gloo: Gloo) -> Cards:
+    """PyTorch's TCPStore would ask the name servers about each connection, and wait for them."""
+    return _Ids(gloo.exchange)
