@@ -2,7 +2,7 @@ PYTHON ?= python3
 VENV := .venv
 BIN := $(VENV)/bin
 
-# Tests of real processes run side by side, each with cores and a network of its own (tests/lanes.py).
+# Tests that keep real time run side by side, each with cores and a network of its own (tests/lanes.py).
 LANES ?= -n auto --lanes 3 --dist worksteal
 
 # The tests use one release of PyTorch. `make test-torch TORCH=2.16.0` tries another, by default
@@ -12,14 +12,17 @@ TORCH_VENV := $(VENV)/torch-$(TORCH)
 TORCH_EXTRAS := $(if $(filter 2.11.%,$(TORCH)),torchtitan==0.2.2 "tokenizers<1")
 TORCH_TESTS ?= tests/pytorch tests/run tests/titan
 
-.PHONY: demo test test-processes test-bugs test-torch test-slurm lint
+.PHONY: demo install-tests test test-processes test-bugs test-torch test-slurm lint
 
 demo: $(VENV)/.installed
 	$(BIN)/firstfault demo
 
+install-tests: $(VENV)/.installed-test $(TORCH_VENV)/.installed
+
 # The cores, the simulator in virtual time, and all else that starts no cluster.
 test: $(VENV)/.installed-test
-	$(BIN)/pytest -q -n auto --dist worksteal -m "not processes and not job and not script"
+	$(BIN)/pytest -q -n auto --dist worksteal -m untimed
+	$(BIN)/pytest -q $(LANES) -m "not untimed and not processes and not job and not script"
 
 # Real clusters and PyTorch jobs under faults. Those that cut networks are skipped without root.
 test-processes: $(VENV)/.installed-test

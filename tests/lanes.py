@@ -1,4 +1,4 @@
-"""`pytest --lanes CORES` runs tests of real processes side by side, each with that many cores.
+"""`pytest --lanes CORES` runs tests that keep real time side by side, each with that many cores.
 
 Each worker is pinned to cores of its own, so one test's load cannot make another's cluster late.
 It also gets a network of its own where the user may make one. Elsewhere the workers share the
@@ -15,6 +15,23 @@ import pytest
 # Slurm resolves its own name only if loopback has a second address.
 LOOPBACK = "ip link set lo up && ip address add 127.0.0.2/8 dev lo"
 OWN_NETWORK = ["unshare", "--net", "sh", "-c", f'{LOOPBACK} && exec "$@"', "sh"]
+
+# Any other test is taken to keep real time, and so is one of these that starts processes.
+UNTIMED = (
+    *("tests/analyze/", "tests/attribution/", "tests/decider/", "tests/harness/", "tests/ledger/"),
+    *("tests/policy/", "tests/rank/", "tests/recovery/", "tests/virtual/"),
+)
+TIMED = ("tests/policy/test_doctor_on_a_host.py",)
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    for item in items:
+        starts_processes = any(map(item.get_closest_marker, ("processes", "job", "script")))
+        if item.nodeid.startswith(UNTIMED) and not (
+            starts_processes or item.nodeid.startswith(TIMED)
+        ):
+            item.add_marker("untimed")
 
 
 def shares(cores, each):
@@ -42,5 +59,6 @@ def pytest_xdist_setupnodes(config, specs):
         return
     is_refused = subprocess.run([*OWN_NETWORK, "true"], capture_output=True).returncode
     for spec, cores in zip(specs, lanes_of(config), strict=True):
-        pinned = ["taskset", "-c", ",".join(map(str, cores)), sys.executable]
+        # Linux shares a core among sessions, and thins a session's weight over all that it uses.
+        pinned = ["setsid", "--wait", "taskset", "-c", ",".join(map(str, cores)), sys.executable]
         spec.python = shlex.join(pinned if is_refused else OWN_NETWORK + pinned)

@@ -6,6 +6,7 @@ its own, so scripts share no port and leave nothing running.
 """
 
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -60,18 +61,22 @@ def has_the_released_commit():
 
 
 def run(script, flags):
-    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
-        os.chmod(scratch, 0o1777)  # Slurm's cases run as ordinary users
-        settings = {
-            "PATH": f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}",
-            "REPO": str(HERE.parents[1]),
-            "TMPDIR": scratch,
-            "OMP_NUM_THREADS": "1",
-        }
-        command = [*ISOLATED, sys.executable, HERE / "launch.py", script, *flags]
-        status = subprocess.run(
-            command, env=os.environ | settings, stdin=subprocess.DEVNULL, timeout=LIMIT_S
-        ).returncode
+    """The folder of a script that does not pass is kept."""
+    scratch = tempfile.mkdtemp()  # pytest's own is private, and too long a path for a socket
+    os.chmod(scratch, 0o1777)  # Slurm's cases run as ordinary users
+    settings = {
+        "PATH": f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}",
+        "REPO": str(HERE.parents[1]),
+        "TMPDIR": scratch,
+        "OMP_NUM_THREADS": "1",
+    }
+    command = [*ISOLATED, sys.executable, HERE / "launch.py", script, *flags]
+    print(f"the script's folder is {scratch}")
+    status = subprocess.run(
+        command, env=os.environ | settings, stdin=subprocess.DEVNULL, timeout=LIMIT_S
+    ).returncode
+    if status == 0:
+        shutil.rmtree(scratch, ignore_errors=True)
     if status == 1:
         raise BugShown
     assert status == 0, "the script's set-up failed"

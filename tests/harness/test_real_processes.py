@@ -12,8 +12,6 @@ from pathlib import Path
 import psutil
 import pytest
 
-from firstfault.sim.processes.layout import usable_cores
-
 pytestmark = pytest.mark.processes
 
 SCENARIOS = Path(__file__).parents[2] / "scenarios"
@@ -27,29 +25,14 @@ def firstfault(*arguments):
     return subprocess.run(command, capture_output=True, text=True, timeout=600)
 
 
-@pytest.fixture(scope="module")
-def runs(request, tmp_path_factory):
-    """Starts the selected scenarios a few at a time, since each mostly waits."""
-    folder = tmp_path_factory.mktemp("runs")
-
-    def run(name, packs):
-        out = folder / f"{name}-{packs}"
-        return out, firstfault(
-            "sim", "run", SCENARIOS / f"{name}.toml", "--out", out, "--packs", packs
-        )
-
-    wanted = [
-        (item.callspec.params["name"], item.callspec.params["packs"])
-        for item in request.session.items
-        if "runs" in item.fixturenames
-    ]
-    with ThreadPoolExecutor(int(min(8, usable_cores() + 1))) as pool:
-        yield {key: pool.submit(run, *key) for key in dict.fromkeys(wanted)}
+def run(name, packs, folder):
+    out = folder / "out"
+    return out, firstfault("sim", "run", SCENARIOS / f"{name}.toml", "--out", out, "--packs", packs)
 
 
 @pytest.mark.parametrize(("name", "packs"), [*((n, 0) for n in SMALL), *((n, 2) for n in PACKED)])
-def test_scenario_passes(runs, name, packs):
-    out, result = runs[name, packs].result()
+def test_scenario_passes(tmp_path, name, packs):
+    out, result = run(name, packs, tmp_path)
     assert result.returncode == 0, result.stdout + result.stderr
     assert result.stdout.splitlines()[-1].startswith("ok: ")
     outcome = json.loads((out / "outcome.json").read_text())
@@ -60,9 +43,8 @@ def test_scenario_passes(runs, name, packs):
     assert "Traceback" not in (out / "machine" / "processes.log").read_text()
 
 
-@pytest.mark.parametrize(("name", "packs"), [("gpu_fatal", 0)])
-def test_outcome_has_the_documented_shape_and_its_bundle_replays(runs, name, packs):
-    out, _ = runs[name, packs].result()
+def test_outcome_has_the_documented_shape_and_its_bundle_replays(tmp_path):
+    out, _ = run("gpu_fatal", 0, tmp_path)
     outcome = json.loads((out / "outcome.json").read_text())
     (verdict,), (plan,), (fault,) = outcome["verdicts"], outcome["plans"], outcome["faults"]
     assert (fault["id"], fault["hosts"]) == ("gpu", ["h3"])

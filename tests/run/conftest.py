@@ -57,14 +57,14 @@ def shared_memory(process):
 
 
 class Run:
-    """One `firstfault run` command."""
+    """One `firstfault run` command, in its own session, since Linux may share the CPU by those."""
 
     def __init__(self, folder: Path, arguments, program=("-m", "firstfault"), **options):
         folder.mkdir()
         self.folder = folder
         with (folder / "output").open("wb") as output:
             command = [sys.executable, *program, "run", "--log-dir", folder, *arguments]
-            options = {"stdout": output, "stderr": output} | options
+            options = {"stdout": output, "stderr": output, "start_new_session": True} | options
             self.process = subprocess.Popen(list(map(str, command)), **options)
 
     @property

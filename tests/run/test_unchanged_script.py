@@ -19,6 +19,9 @@ PIPELINE = Path(__file__).parents[2] / "examples" / "unchanged_pipeline.py"
 
 DDP = """
 import os, time, torch, torch.distributed as dist
+# DDP and the first backward pass import more, which can outlast a short time-out.
+import torch._dynamo
+torch.ones(1, requires_grad=True).backward(torch.ones(1))
 dist.init_process_group("gloo")
 model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(4, 4))
 first_try = os.environ["TORCHELASTIC_RESTART_COUNT"] == "0"

@@ -26,6 +26,7 @@ from firstfault.cli.run.local import free_ports
 from firstfault.config.cluster import load_config
 from firstfault.config.writing import dump_toml
 from firstfault.job.view import MASTER_PORTS
+from firstfault.report.models import STALE_HEADER
 from tests.site.networks import Loopback, TwoNetworks
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
@@ -114,8 +115,7 @@ class Site:
         self.agents[host] = self._spawn(host, host, "agent", "-c", f"{host}.toml", "--host", host)
 
     def close(self):
-        while processes := self.processes():
-            self._signal(processes, signal.SIGKILL)
+        self.kill_hosts()
         for process in self._started:
             process.wait()
         for host in self.agents:  # a killed agent leaves its shared memory behind
@@ -133,22 +133,23 @@ class Site:
                 env=os.environ | marks | OWN_GPU | {"GLOO_SOCKET_IFNAME": self.network.interface},
                 stdout=log,
                 stderr=log,
+                start_new_session=True,  # Linux may share the CPU by sessions, and ranks have theirs
             )
         self._started.append(process)
         return process
 
     def _is_healthy(self):
-        with suppress(httpx.ConnectError):
-            return self._caller.submit(self._http.get, "/healthz").result().is_success
+        with suppress(httpx.TransportError):
+            return self._request("/healthz").is_success
 
-    def processes(self, host=None):
+    def processes(self, *hosts):
         """Those that this site started. Ranks outlive their agents, so they are found by a mark."""
         psutil.process_iter.cache_clear()  # or else it skips a pid that has been used again
         return [
             process
             for process in psutil.process_iter(["environ"])
             if (marks := process.info["environ"] or {}).get("SITE_FOLDER") == str(self.folder)
-            and host in (None, marks["SITE_HOST"])
+            and (not hosts or marks.get("SITE_HOST") in hosts)
         ]
 
     @staticmethod
@@ -180,6 +181,12 @@ class Site:
         self.agents[host].kill()
         self.agents[host].wait()
 
+    def kill_hosts(self, *hosts):
+        """As by a loss of power: no process lives to tell of another's end."""
+        while processes := self.processes(*hosts):
+            self._signal(processes, signal.SIGSTOP)
+            self._signal(processes, signal.SIGKILL)
+
     def signal_host(self, host, number):
         self._signal(self.processes(host), number)
 
@@ -197,10 +204,17 @@ class Site:
         return done.stdout
 
     def ask(self, path, body=None):
-        method = "GET" if body is None else "POST"
-        answer = self._caller.submit(self._http.request, method, path, json=body).result()
+        """Waits for an answer that a majority confirms, since c0 may be a record behind."""
+        deadline_s = time.monotonic() + PATIENCE_S
+        while STALE_HEADER in (answer := self._request(path, body)).headers:
+            assert time.monotonic() < deadline_s, f"no majority confirms {path}: {answer.text}"
+            time.sleep(0.05)
         assert answer.is_success, answer.text
         return answer
+
+    def _request(self, path, body=None):
+        method = "GET" if body is None else "POST"
+        return self._caller.submit(self._http.request, method, path, json=body).result()
 
     def status(self):
         return self.ask("/v1/status").json()
@@ -231,7 +245,7 @@ class Site:
         return {name.removeprefix("firstfault_"): float(value) for name, value in pairs}
 
     def report(self):
-        history = self.ask("/v1/history?last=80").json()
+        history = self._request("/v1/history?last=80").json()
         first_ns = min(row["wall_ns"] for row in history)
         lines = [
             f"{(r['wall_ns'] - first_ns) / 1e9:7.1f} {r['kind']}: {r['text']}" for r in history

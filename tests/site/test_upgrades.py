@@ -3,7 +3,6 @@
 import ast
 import re
 import shutil
-import signal
 from pathlib import Path
 
 import pytest
@@ -35,8 +34,7 @@ def plant_release(folder, oldest):
 
 
 def restart_coordinator(site, name):
-    site.signal_host(name, signal.SIGKILL)
-    site.until(f"{name} has ended", lambda: not site.processes(name))
+    site.kill_hosts(name)
     site._spawn(name, None, "coordinator", "--name", name)
 
 

@@ -11,6 +11,7 @@ from lab import main, now, until
 
 def scenario(s, control):
     s.build(dp=2, pp=1, spares=2, timeout=600, script={"every": 1000}).up()
+    s.await_spares()
     time.sleep(8)
     s.order("s0", "sleep", s=0 if control else 8, when="join", new=True)  # a slow start
     s.signal(s.ranks("h0"), signal.SIGKILL)

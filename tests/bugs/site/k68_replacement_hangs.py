@@ -10,6 +10,7 @@ from lab import main, until
 
 def scenario(s, control):
     s.build(dp=2, pp=1, spares=2, resync=120).up()
+    s.await_spares()
     if not control:
         s.order("s0", "sleep", when="import", s=1e5, new=True)
     s.signal(s.ranks("h1"), signal.SIGKILL)

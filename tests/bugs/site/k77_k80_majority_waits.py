@@ -31,10 +31,9 @@ def scenario(s, control):
         lambda: s.call("c0", "/v1/actions/resume", {"request_id": "one"}, timeout=12)[0] == 200, 30
     )
     healthy = until(lambda: sum(map(s.healthy, s.cs)) == 2, 20)
-    status = s.status("c0")
     return (
         not (decides and healthy),
-        f"case {case}: two are up; an action is decided: {bool(decides)}; both are healthy: {bool(healthy)}; {status['attention'][:1] or status['notes']}",
+        f"case {case}: two are up; an action is decided: {bool(decides)}; both are healthy: {bool(healthy)}; {s.brief()}",
     )
 
 

@@ -56,6 +56,7 @@ class Job:
                     stdout=output,
                     stderr=output,
                     env=environment,
+                    start_new_session=True,  # for a share of the CPU like each rank's
                 )
                 for node in range(row.nodes)
             ]
@@ -70,6 +71,9 @@ class Job:
         until(lambda: len(list(self.notes.glob(f"{point}-*"))) == ranks)
         for sent, number in enumerate(self.row.signals):
             until(lambda sent=sent: len(self.files()) >= sent * ranks)
+            # torchrun loses track of its ranks if it is signalled while it still starts them.
+            for launcher in [psutil.Process(node.pid) for node in self.nodes]:
+                until(lambda each=launcher: each.status() == psutil.STATUS_SLEEPING)
             for node in self.nodes:
                 node.send_signal(number)
 
