@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import signal
+from contextlib import suppress
 from pathlib import Path
 
 import psutil
@@ -32,8 +33,15 @@ def saver(run, folder):  # noqa: F811
 
 
 def saved(folder, lineage):
-    shards = folder.glob(f"lineage-{lineage}/step-*/shard-0")
-    return sorted(int(shard.parent.name.removeprefix("step-")) for shard in shards)
+    """A look that a save and a prune overtake may see neither step, so two must agree."""
+
+    def look():
+        shards = folder.glob(f"lineage-{lineage}/step-*/shard-0")
+        return sorted(int(shard.parent.name.removeprefix("step-")) for shard in shards)
+
+    while (steps := look()) != look():
+        pass
+    return steps
 
 
 def files(folder):
@@ -56,12 +64,14 @@ def test_a_suspended_job_that_wakes_after_a_rerun_fails_and_harms_nothing(saver,
     until(lambda: saved(folder, 0)[-1] > replaced_at + 20)
     suspended = [launcher := psutil.Process(first.process.pid), *launcher.children(recursive=True)]
     for process in suspended:
-        process.suspend()
+        with suppress(psutil.NoSuchProcess):
+            process.suspend()
 
     second, from_step = saver(), saved(folder, 0)[-1]
     until(lambda: max(saved(folder, 1), default=0) > from_step + 18)
     for process in suspended:
-        process.resume()
+        with suppress(psutil.NoSuchProcess):
+            process.resume()
     assert first.wait() == 1 and "a later run has taken over" in first.output
 
     best = saved(folder, 1)[-1]

@@ -127,8 +127,12 @@ class Trial:
 
     def _wake(self, launcher):
         for pid in [pid for pid, at_s in self._wake_at_s.items() if at_s < time.monotonic()]:
+            ranks = [rank for rank in _ranks(launcher) if rank.pid == pid]
+            with suppress(psutil.NoSuchProcess):
+                if any(rank.status() != psutil.STATUS_STOPPED for rank in ranks):
+                    continue  # it asks before it stops itself
             del self._wake_at_s[pid]
-            _signal([rank for rank in _ranks(launcher) if rank.pid == pid], signal.SIGCONT)
+            _signal(ranks, signal.SIGCONT)
 
     # Judging
 

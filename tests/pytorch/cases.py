@@ -16,6 +16,7 @@ from pathlib import Path
 import torch
 import torch.distributed as dist
 from torch import nn
+from waits import await_checkpoint, await_own_end, await_return, view
 
 import firstfault.torch
 
@@ -35,8 +36,13 @@ def die_at(step, replica=0):
         os.kill(os.getpid(), signal.SIGKILL)
 
 
+def await_return_at(step):
+    if (job.generation, job.step) == (0, step):
+        await_return()
+
+
 def note(step):
-    """Slows the job while a replica is away, so that it is back before the end."""
+    """Slows the job while a replica is away, so that as a rule it returns to one that trains."""
     if step.committed:
         history.append(list(step.batches.values()))
         time.sleep(0.5 * (len(step.members) < job.replicas))
@@ -183,6 +189,7 @@ def shrinks_through_data():
     for step in job.steps(40):
         with step:
             die_at(3, replica=1)
+            await_return_at(25)
             model[0].weight.data.mul_(0.99)
             small_loss(model, step.batch).backward()
         note(step)
@@ -213,6 +220,7 @@ def stops_early():
     scores = []
     for step in job.steps(1000):
         with step:
+            await_return_at(40)
             small_loss(model, step.batch).backward()
         note(step)
         die_at(4)
@@ -263,6 +271,7 @@ def takes_turns():
     for epoch in job.phases([1, 2, 3]):
         for step in job.steps(epoch * 20, manual=True):
             with step:
+                await_return_at(34)
                 optimizer, batch = optimizers[step.number % 2], next(batches)
                 small_loss(model, batch).backward()
                 job.share(**{f"batch of {job.replica}": batch})
@@ -298,6 +307,10 @@ def saves_slowly():
     link, os.link = os.link, link_late_and_die
     for step in job.steps(39):
         with step:
+            if (job.replica, job.generation, job.step) == (0, 0, 25):
+                await_own_end()
+            if (job.generation, job.step) == (0, 32):
+                await_checkpoint(20)
             small_loss(model, step.batch).backward()
             time.sleep(0.1)
         note(step)
@@ -323,6 +336,7 @@ def loses_its_donor():
     job.track(model, optimizer, counts)
     for step in job.steps(60):
         with step:
+            await_return_at(40)
             small_loss(model, step.batch).backward()
         note(step)
         if step.committed:
@@ -346,6 +360,8 @@ def evaluates_alone():
         note(step)
         if step.committed and (job.step, job.replica) == (36, 0):
             time.sleep(8)
+            while not view().healing:
+                time.sleep(0.05)
             (folder / "evaluated").touch()
     if job.replica == 0:
         torch.save(model.state_dict(), folder / "final.pt")
@@ -370,6 +386,7 @@ def forgets_a_schedule():
     updates = 0
     for step in job.steps(1000):
         with step:
+            await_return_at(40)
             updates += 1
             small_loss(model, step.batch).backward()
             step.reduce()

@@ -1,6 +1,7 @@
 """Runs a few lines of a script as a whole elastic job, and gives back what they noted."""
 
 import json
+from pathlib import Path
 from textwrap import dedent
 
 import pytest
@@ -9,6 +10,8 @@ from tests.run.conftest import run, script  # noqa: F401
 
 TOP = """
 import json, math, os, signal, sys, time, torch, firstfault.torch
+sys.path.append(HERE)
+from waits import await_checkpoint, await_file, await_own_end, await_return, view, wait_for
 os.chdir(os.path.dirname(__file__))
 job = firstfault.torch.join("checkpoints", checkpoint_steps=10)
 model = torch.nn.Linear(2, 1)
@@ -37,7 +40,12 @@ def train(step, **facts):
     step.reduce()
     note(**facts, members=len(step.members)) if job.leads or facts.get("always") else None
     time.sleep(0.3 * (len(step.members) < job.replicas))
-"""
+""".replace("HERE", repr(str(Path(__file__).parent)))
+
+
+def read_notes(folder):
+    """A rank may be in the middle of the last line."""
+    return [json.loads(line) for line in (folder / "notes").read_text().split("\n")[:-1]]
 
 
 @pytest.fixture
@@ -47,7 +55,7 @@ def job(run, tmp_path):  # noqa: F811
         (tmp_path / "notes").write_text("")
         done = run("--elastic", f"--local-hosts={hosts}", "--spares=1", *flags, path, *arguments)
         done.status = done.wait()
-        done.notes = [json.loads(line) for line in (tmp_path / "notes").read_text().splitlines()]
+        done.notes = read_notes(tmp_path)
         return done
 
     return start

@@ -1,6 +1,7 @@
 """The example's model, with a tally of the batches that reach the parameters, and faults on cue.
 
-A rank acts out the fault named in the file FOLDER/RANK-STEP, once.
+A rank acts out the fault named in the file FOLDER/RANK-STEP, once. While there is a file
+FOLDER/gate, rank 0 begins no passes, and that file says in which step.
 """
 
 import json
@@ -12,6 +13,7 @@ from pathlib import Path
 
 import torch
 import torch.distributed as dist
+from waits import wait_for
 
 import firstfault.torch
 
@@ -42,6 +44,9 @@ def say(**facts):
 
 
 def cue(step):
+    if job.rank == 0 and (gate := folder / "gate").exists():
+        gate.write_text(str(step))
+        wait_for(lambda: not gate.exists())
     path = folder / f"{job.rank}-{step}"
     if not path.exists():
         return ""

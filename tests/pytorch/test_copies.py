@@ -13,7 +13,7 @@ def test_a_checkpoint_keeps_the_mean_of_what_was_shared_just_after_its_step(job)
         for step in job.steps(18):
             with step:
                 if step.number == 15 and not job.generation:
-                    time.sleep(3)
+                    await_checkpoint(10)
                     die_once()
                 model(torch.ones(2)).sum().backward()
             if step.committed and job.step == 10:

@@ -28,13 +28,16 @@ COUNTING = """
             note(uses=model.weight.view(job.replicas, -1).round(decimals=6).tolist())
 
         def suffer(step, fault, at):
+            if step.number == int(at) + 12:  # which is past another checkpoint
+                open("went-on", "w").close()
             if step.number == int(at) and not job.generation and not os.path.exists("paused"):
                 if fault == "kill all":
-                    time.sleep(3)
+                    await_checkpoint(10)
                     die_once()
                 elif job.replica == 1 and fault == "pause":
                     open("paused", "w").close()
-                    time.sleep(5)
+                    while not os.path.exists("went-on"):
+                        time.sleep(0.05)
                 elif job.replica == 1:
                     die_once()
 """

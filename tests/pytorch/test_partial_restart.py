@@ -24,12 +24,20 @@ JOB = Path(__file__).with_name("job.py")
 EXAMPLE = Path(__file__).parents[2] / "examples" / "train.py"
 
 
+def are_known_to_train(run, replicas):  # noqa: F811
+    """Until then they are still starting, and an eviction restarts them."""
+    healed = (each.replicas for each in run.records() if isinstance(each, records.Healed))
+    return set().union(*healed) >= set(replicas)
+
+
 class Job:
     def __init__(self, run, folder, *flags):  # noqa: F811
         self.folder = folder
         self.run = run(
             "--elastic", "--collective-timeout=4", "--step-time=0.5", *flags, JOB, folder
         )
+        first = until(lambda: [said for said in self.said(0) if said["committed"]])[0]
+        until(lambda: are_known_to_train(self.run, first["members"]))
 
     def said(self, rank):
         facts = map(json.loads, re.findall(r"job: (\{.*\})", self.run.output))
@@ -38,10 +46,14 @@ class Job:
     def pid(self, rank):
         return until(lambda: self.said(rank))[-1]["pid"]
 
-    def cue(self, faults):
-        step = until(lambda: self.said(0))[-1]["step"] + 15
+    def cue(self, faults, held_after=0):
+        (gate := self.folder / "gate").touch()
+        step = int(until(gate.read_text)) + 15
         for rank, fault in faults.items():
             (self.folder / f"{rank}-{step}").write_text(fault)
+        if held_after:
+            (self.folder / f"0-{step + held_after}").write_text("hold")
+        gate.unlink()
         return step
 
     def count(self, kind):
@@ -91,6 +103,7 @@ def test_a_replica_that_pauses_before_reducing_costs_the_rest_no_attempt(run, tm
     paused = [job.pid(2), job.pid(3)]
     step = job.cue({3: "pause before reducing"})
     until(lambda: job.count(records.SitOut))
+    until(lambda: job.said(0)[-1]["step"] >= step)  # or it may be back in time to count
     os.kill(paused[1], signal.SIGCONT)
     job.whole_again(1, replicas=3)
     attempts = [
@@ -127,8 +140,7 @@ def test_survivors_that_wait_in_reduce_redo_only_the_averaging(run, tmp_path):  
 def test_a_joiner_that_meets_a_second_fault_joins_at_the_next_step(run, tmp_path):  # noqa: F811
     job = Job(run, tmp_path, "--pp=2", "--local-hosts=6", "--spares=2", "--collective-timeout=60")
     paused, doomed = job.pid(3), job.pid(5)
-    step = job.cue({3: "pause before reducing"}) + 2
-    (tmp_path / f"0-{step}").write_text("hold")
+    step = job.cue({3: "pause before reducing"}, held_after=2) + 2
     until((tmp_path / "held").exists)
     os.kill(paused, signal.SIGCONT)
     until(lambda: job.count(records.Admit))

@@ -47,7 +47,7 @@ def test_a_restart_does_not_export_an_earlier_stage_again_with_later_weights(job
             for step in job.steps(total):
                 with step:
                     if step.number == 15 and not job.generation:
-                        time.sleep(3)
+                        await_checkpoint(10)
                         die_once()
                     train(step)
         export("last")
@@ -71,7 +71,7 @@ def test_a_restart_that_never_comes_to_the_jobs_loop_is_refused(job, phases, cau
             for step in job.steps(total):
                 with step:
                     if step.number == 15:
-                        time.sleep(3)
+                        await_checkpoint(10)
                         die_once()
                     train(step)
         """,
@@ -131,7 +131,7 @@ def test_a_raised_total_stands_in_a_rerun_and_a_restart_takes_the_jobs(job):
         for step in job.steps(first + 14):
             with step:
                 if step.number == 12 and not job.generation:
-                    time.sleep(3)
+                    await_checkpoint(10)
                     die_once()
                 train(step)
         note()
@@ -183,9 +183,12 @@ STOPS_EARLY = """
             with step:
                 if (step.number, job.replica, sys.argv[1]) == (11, 1, "pause") and not job.generation:
                     time.sleep(5)
+                    while not os.path.exists("stopped"):
+                        time.sleep(0.05)
                 model(torch.ones(2)).sum().backward()
             if step.committed and job.step == 13 and task == 0:
                 stopped_at = job.step
+                open("stopped", "w").close()
                 break
         if sys.argv[1] == "kill all" and not job.generation:
             time.sleep(3)
