@@ -116,9 +116,10 @@ CASES = [
 class Process:
     def __init__(self, kind, workers, state=b"", is_bare=False, before=None):
         torch.manual_seed(len(state))  # a new process need not be seeded as the first was
+        random.seed(len(state))
         source = (LOADERS | OTHERS)[kind](**workers)
         on_pass = getattr(getattr(source, "sampler", None), "set_epoch", None)
-        self.own = Own([source if is_bare else Stream(source, on_pass, replica=0)])
+        self.own = Own([source if is_bare else Stream(source, on_pass, 0)])
         self.own.load(state, before, replays=before is not None)
         self.items = chain.from_iterable(repeat(source)) if is_bare else self.own.objects[0]
 
@@ -172,7 +173,7 @@ def test_a_generator_that_shuffles_and_gives_noise_draws_as_in_a_plain_loop(by, 
         if own is None or is_resumed:
             loader, generator = make()
             counted = own.counted if own else b""
-            (own := Own([Stream(loader, None, replica=0), generator])).load(counted)
+            (own := Own([Stream(loader, None, 0), generator])).load(counted)
         for end in (own.put_back, own.count):
             own.open()
             assert draw(*own.objects) == due

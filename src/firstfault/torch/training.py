@@ -19,7 +19,7 @@ from firstfault.rank.rehearsal import CHECKPOINT_STEPS, Scratch
 from firstfault.rank.watch.publisher import publisher
 from firstfault.torch.checkpoints.saving import Checkpoints
 from firstfault.torch.loop.commit import CommitPoint
-from firstfault.torch.loop.interlude import Interlude
+from firstfault.torch.loop.interlude import Interlude, start_up_s
 from firstfault.torch.loop.lead import Lead
 from firstfault.torch.loop.passage import Passage, Steps
 from firstfault.torch.loop.rehearsal import Rehearsal
@@ -142,9 +142,17 @@ class Training:
         """
         self._passage.track(shared, own, on_load)
 
-    def stream(self, loader: Any, on_pass: Callable[[int], object] | None = None) -> Stream:
-        """Endless passes over this replica's loader. `on_pass(n)` comes before pass n, from 0."""
-        self._passage.streams.append(stream := Stream(loader, on_pass, self.replica))
+    def stream(
+        self, loader: Any, on_pass: Callable[[int], object] | None = None, checked: bool = True
+    ) -> Stream:
+        """Endless passes over this replica's loader. `on_pass(n)` comes before pass n, from 0.
+
+        Unless it is `checked`, its items are compared neither with those read before a resume, nor
+        with other replicas'.
+        """
+        runtime, streams = self._runtime, self._passage.streams
+        rereading = partial(runtime.tracker.long_section, start_up_s(runtime))
+        streams.append(stream := Stream(loader, on_pass, len(streams), checked, rereading))
         return stream
 
     def steps(self, total: int, manual: bool = False) -> Steps:

@@ -52,5 +52,5 @@ def _extension(code: int, data: memoryview) -> object:
     if code != _TENSOR or not isinstance(dtype, torch.dtype):
         raise ValueError(f"this state holds an unknown type: {code}, {name!a}")
     if not raw:
-        return torch.empty(shape, dtype=dtype)
+        return torch.empty(shape, dtype=dtype, device="cpu")
     return torch.frombuffer(raw, dtype=dtype).reshape(shape)

@@ -38,7 +38,7 @@ class Sampler:
             self._orders = {
                 key: order for key, order in self._orders.items() if abs(key - epoch) < 2
             }
-            self._orders[epoch] = torch.randperm(self._samples, generator=generator)
+            self._orders[epoch] = torch.randperm(self._samples, generator=generator, device="cpu")
         indices: list[int] = self._orders[epoch][first:last].tolist()
         return indices
 

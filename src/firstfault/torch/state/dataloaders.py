@@ -1,7 +1,7 @@
 """What firstfault needs to know of PyTorch's loaders, and of torchdata's `StatefulDataLoader`."""
 
-from collections.abc import Collection, Iterator
-from contextlib import contextmanager
+from collections.abc import Collection, Iterable, Iterator
+from contextlib import ExitStack, contextmanager
 from typing import Any
 
 import torch
@@ -48,6 +48,74 @@ def generators_of(each: object) -> list[torch.Generator]:
     holders = (part for loader in within(each) for part in (loader, sampler_of(loader)))
     found = (getattr(holder, "generator", None) for holder in holders)
     return list({id(g): g for g in found if isinstance(g, torch.Generator)}.values())
+
+
+def states_of_generators(each: object) -> tuple[torch.Tensor, ...]:
+    return tuple(generator.get_state() for generator in generators_of(each))
+
+
+def set_generators(each: object, states: Iterable[torch.Tensor]) -> None:
+    for generator, state in zip(generators_of(each), states, strict=False):
+        generator.set_state(state)
+
+
+def is_indexed(source: object) -> bool:
+    """Whether each of its items is of the next indices from its sampler."""
+    if not isinstance(source, DataLoader) or isinstance(source.dataset, IterableDataset):
+        return False
+    return bool(type(source).__iter__.__module__.startswith(("torch.", "torchdata.")))
+
+
+def length_of(source: Any) -> int | None:
+    """Not of a class of the script's own, which may read all its data to count it."""
+    sized = sampler_of(source) if is_indexed(source) else source
+    is_cheap = type(sized).__module__.startswith(("builtins", "torch.", "torchdata."))
+    has_one = hasattr(sized, "__len__") and not isinstance(sized, DataLoader)
+    return len(sized) if is_cheap and has_one else None
+
+
+def only_counts(source: object, state: Any) -> bool:
+    """Whether a load would only read so many items again, unchecked."""
+    if not (isinstance(source, DataLoader) and isinstance(source.dataset, IterableDataset)):
+        return False
+    keys = "['dataset_state']", "['dataset_iter_state']"
+    found = [v for path, v in skeleton.leaves([state]) if any(key in path for key in keys)]
+    return bool(found) and all(each is None for each in found)
+
+
+def draws_in_workers(source: object) -> bool:
+    """Whether items that are read again after a load may soundly differ in all that shows."""
+    return not is_indexed(source) and any(loader.num_workers for loader in within(source))
+
+
+def keeps_workers(source: object) -> bool:
+    """Of a kind that may decide its order."""
+    return not is_indexed(source) and any(loader.persistent_workers for loader in within(source))
+
+
+def drop_workers(source: object) -> None:
+    for loader in within(source):
+        loader._iterator = None
+
+
+def keep_in_order(source: object) -> None:
+    """Which worker is quickest cannot be repeated, and any order is as good to such a script."""
+    for loader in within(source):
+        loader.in_order = True
+
+
+@contextmanager
+def drawing_from(order: torch.Tensor | None, source: object) -> Iterator[None]:
+    """Makes one of PyTorch's samplers draw the order that it drew in an earlier release."""
+    with ExitStack() as undo:
+        for loader in within(source) if order is not None else ():
+            sampler, generator = sampler_of(loader), torch.Generator().set_state(order)
+            if sampler.generator is None and type(sampler) is torch.utils.data.RandomSampler:
+                seed = torch.empty((), dtype=torch.int64, device="cpu").random_(generator=generator)
+                generator.manual_seed(int(seed))
+            undo.callback(setattr, sampler, "generator", sampler.generator)
+            sampler.generator = generator
+        yield
 
 
 def unsaved_order(loader: Any) -> str:
@@ -112,7 +180,7 @@ def draw_as_if_new(loader: Any) -> None:
         and loader._iterator is not None
     ):
         iter(loader._index_sampler)
-        torch.empty((), dtype=torch.int64).random_(generator=loader.generator)
+        torch.empty((), dtype=torch.int64, device="cpu").random_(generator=loader.generator)
 
 
 def is_reproducible(path: str, paths: Collection[str]) -> bool:

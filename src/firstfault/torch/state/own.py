@@ -118,7 +118,7 @@ class Own:
 
     def open(self) -> None:
         for stream in self.streams:
-            stream.is_open = True
+            stream.open()
 
     def shut(self) -> None:
         for stream in self.streams:
@@ -162,6 +162,11 @@ class Own:
         self._set(self._unpack(at_top))
         for stream, lent in zip(self.streams, items, strict=True):
             stream.lend(lent)
+
+    def take(self, offered: bytes) -> bytes:
+        """What a twin's repeat left, in place of a wrong attempt's. Returns the state to offer."""
+        self._set(self._unpack(offered))
+        return self.close()
 
     # The parts.
 

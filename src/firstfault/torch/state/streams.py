@@ -2,64 +2,64 @@
 
 A stream never moves its source back. It keeps a copy of each item until the attempt that read it
 has counted, and gives those again if it does not. Its state is the *place* after the last item that
-was taken: the source's own state at some earlier item of the pass, and how many to skip from there.
-
-Each item is read under random numbers that its place decides. So a shuffle that no state records
-comes out the same in a new process, and reading draws nothing that the script's dropout would miss.
+was taken. `passes` records that, and `resuming` comes to it again.
 """
 
 import copy
-import random
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import ExitStack, contextmanager
-from itertools import islice
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from typing import Any, NamedTuple
 
-import numpy
 import torch
-import xxhash
+from torch.overrides import TorchFunctionMode
 
+from firstfault.torch import skeleton
 from firstfault.torch.refusal import RefusalError
-from firstfault.torch.state import dataloaders, digests, randomness
+from firstfault.torch.state import dataloaders, draws, randomness, trails
+from firstfault.torch.state.ordering import Ordering
+from firstfault.torch.state.passes import END, Failure, Pass, Place
+from firstfault.torch.state.randomness import Randomness
+from firstfault.torch.state.resuming import Resuming, Untouched
 
 _PLACE = "the place of a stream"
-_END = object()
 
-
-class _Place(NamedTuple):
-    seed: int
-    number: int = 0  # of the pass
-    read: int = 0  # items of it
-    skip: int = 0  # those of them that came after `state`
-    state: Any = None  # the source's; None is the start of the pass
-    # The states of the loader's generators as the pass began, and with `state`.
-    first: tuple[torch.Tensor, ...] = ()
-    generators: tuple[torch.Tensor, ...] = ()
-    opening: bytes = b""  # a digest of the source's state after the first item of the pass
-    order: torch.Tensor | None = None  # what a bare loader's sampler drew this pass from
+_Draw = tuple[torch.Generator, torch.Tensor, torch.Tensor]  # with its states before and after
 
 
 class _Read(NamedTuple):
-    item: Any  # which the script has never had, and so cannot have changed
-    place: _Place  # after it
-    draws: tuple[
-        tuple[torch.Tensor, torch.Tensor], ...
-    ]  # the loader's generators, before and after
+    item: Any  # which the script has never had, and so cannot have changed; or a `Failure`
+    place: Place  # after it
+    draws: list[_Draw]
 
 
 class Stream:
-    def __init__(self, source: Any, on_pass: Callable[[int], object] | None, replica: int) -> None:
+    def __init__(
+        self,
+        source: Any,
+        on_pass: Callable[[int], object] | None,
+        number: int,
+        is_checked: bool = True,
+        rereading: Callable[[], AbstractContextManager[object]] = nullcontext,
+    ) -> None:
+        """`rereading` is entered for each item that a new process reads on its way to its place."""
         if not (isinstance(source, Iterable) or hasattr(source, "__next__")):
             raise RefusalError(f"job.stream needs a loader, and not a {type(source).__name__}")
-        self.source, self._on_pass = source, on_pass
-        self._items: Iterator[Any] | None = None
-        self._counted = self._head = _Place(_seed_of(torch.initial_seed(), replica))
+        self.source, self._on_pass, self._number = source, on_pass or int, number
+        self.is_checked, self._rereading = is_checked, rereading
+        self._pass: Pass | None = None
+        self._seeds: draws.Seeds = ()
+        self._randomness: Randomness | None = None  # as its last read left them
+        self._untouched = Untouched({}, {})
+        self._counted = Place()
         self._taken: list[_Read] = []  # since the last attempt that counted
         self._held: deque[_Read] = deque()  # to be given next
         self._lent: deque[Any] | None = None  # a twin's, for an attempt that repeats its batch
         self._lent_count = 0
         self._last_count = 0  # of the items that the last attempt took
+        self._was_tried = False  # an attempt at this step has taken some
+        self._settings: dict[str, Any] | None = None  # of its source, from the top until a read
+        self._is_steered = False  # a block has changed those before it read
         self.given = 0  # of its own items, even if again
         self.is_open = False  # the script is in a block, before `reduce()`
         self.was_read_outside = self.has_run_out = False
@@ -72,10 +72,14 @@ class Stream:
             return self._lent.popleft()
         self.has_run_out |= self._lent is not None
         self.was_read_outside |= not self.is_open
-        self.given += 1
+        if self._pass and self._settings is not None:
+            self._is_steered |= self._settings != self._pass.ordering.settings()
+            self._settings = None
         if self._held:
             item = _copy_of((read := self._held.popleft()).item)
-            self._draw_again(read)
+            for generator, before, after in read.draws:
+                if generator.get_state().equal(before):  # it is in `own=`, and has been set back
+                    generator.set_state(after)
         else:
             item = (read := self._read()).item
             read = read._replace(item=_copy_of(item) if self.is_open else None)
@@ -83,27 +87,47 @@ class Stream:
             self._taken.append(read)
         else:
             self._counted, self._taken = read.place, []
+        if type(item) is Failure:
+            raise item.error
+        self.given += 1
         return item
 
     # For `Own`.
 
+    def open(self) -> None:
+        """Its seeds follow from the script's own, as that comes to its first attempt."""
+        self.is_open = True
+        self._seeds = self._seeds or draws.seeds_now(self._number)
+        self._settings = self._pass.ordering.settings() if self._pass else None
+
     def counted(self) -> None:
-        self._counted, self._last_count = self._place(), len(self._taken)
-        self._taken = []
+        self._counted, self._last_count = self._place(), len(self.taken())
+        self._taken, self._was_tried = [], False
 
     def give_again(self) -> None:
-        self._last_count = len(self._taken) or self._last_count
+        self._last_count = len(self.taken()) or self._last_count
+        self._was_tried |= bool(self._taken) and self._lent is None
         self._held.extendleft(reversed(self._taken))
         self._taken, self._lent = [], None
 
     def taken(self) -> list[Any]:
-        return [read.item for read in self._taken]
+        return [read.item for read in self._taken if type(read.item) is not Failure]
 
     def ahead(self) -> list[Any]:
-        """What the next attempt will take, if it takes as many as the last."""
-        while len(self._held) < self._last_count:
-            self._held.append(self._read())
-        return [read.item for read in islice(self._held, self._last_count)]
+        """What the next attempt will take, if it takes as many as the last, or nothing.
+
+        An error is held for the script's own call, where it may be caught.
+        """
+        items: list[Any] = []
+        while len(items) < self._last_count and not self._is_steered:
+            if len(self._held) == len(items):
+                self._held.append(self._read())
+                if len(self._held) == self._last_count:
+                    self._note_state(self._held)
+            items.append(self._held[len(items)].item)
+            if type(items[-1]) is Failure:
+                return []
+        return items
 
     def lend(self, items: Iterable[Any]) -> None:
         self._lent, self.has_run_out = deque(items), False
@@ -112,125 +136,134 @@ class Stream:
     @property
     def was_passed_over(self) -> bool:
         """A repeat has taken nothing from it, though both its lender and this replica did."""
-        return bool(self._lent and self._last_count and len(self._lent) == self._lent_count)
+        return bool(self._lent and self._was_tried and len(self._lent) == self._lent_count)
 
     @property
     def took_what_was_lent(self) -> bool:
         return not (self._lent or self.has_run_out)
 
+    def is_divided_as_before(self) -> bool:
+        """Reads its pass from the start, whatever state its source has, to see that."""
+        place = self._counted
+        if not (place.read and self.is_checked):
+            return True
+        if not place.trail or place.length != dataloaders.length_of(self.source):
+            return False
+        self._counted = place._replace(state=None, latest=None, skip=place.read)
+        try:
+            self._held.append(self._read())
+        except RefusalError:
+            return False
+        return True
+
     def state_dict(self) -> dict[str, Any]:
-        if self._taken and not self._held and hasattr(self.source, "state_dict"):
-            self._head = self._head._replace(
-                skip=0, state=copy.deepcopy(self.source.state_dict()), generators=self._generators()
-            )
-            self._taken[-1] = self._taken[-1]._replace(place=self._head)
+        if self._taken and not self._held:
+            self._note_state(self._taken)
         return {_PLACE: self._place()._asdict()}
 
     def load_state_dict(self, state: Any) -> None:
-        """It also takes what the source saved when it was in `own=` by itself."""
-        if isinstance(state, dict) and _PLACE in state:
-            place = _Place(**state[_PLACE])
+        is_own = isinstance(state, dict) and _PLACE in state
+        place = Place(**state[_PLACE]) if is_own else self._place_of_bare(state)
+        reads = [*self._taken, *self._held]
+        at = [(each.place.number, each.place.read, each.place.errors) for each in reads]
+        if (wanted := (place.number, place.read, place.errors)) in at:
+            reads = reads[at.index(wanted) + 1 :]
         else:
-            order = state.get(dataloaders.ORDER, state.get("epoch")) if type(state) is dict else 0
-            place = _Place(self._head.seed, order if type(order) is int else 0, 1, state=state)
-            place = place._replace(order=order if isinstance(order, torch.Tensor) else None)
-        self._counted, self._head, self._items = place, place, None
-        self._taken, self._held = [], deque()
+            reads, self._pass, self._untouched = [], None, Untouched.of(self.source)
+        if not self.is_checked:
+            place = place._replace(trail=None, state_trail=None)
+            if place.latest is not None:
+                place = place._replace(state=place.latest, latest=None, skip=0)
+        self._counted, self._seeds = place, place.seeds or self._seeds
+        self._taken, self._held = [], deque(reads)
+
+    def _place_of_bare(self, state: Any) -> Place:
+        """From what the source saved when it was in `own=` by itself."""
+        order = state.get(dataloaders.ORDER, state.get("epoch")) if type(state) is dict else None
+        if type(order) is not int and self._on_pass is not int and self.is_checked:
+            raise RefusalError(
+                f"the checkpoint does not say which pass its {type(self.source).__name__} was in, "
+                "so on_pass would resume it in another order. If that was pass N, write "
+                "`job.stream(loader, on_pass=lambda n: set_epoch(N + n), checked=False)`"
+            )
+        place = Place(number=order if type(order) is int else 0, read=1, state=state)
+        return place._replace(order=order if isinstance(order, torch.Tensor) else None)
 
     # Reading.
 
-    def _place(self) -> _Place:
+    def _place(self) -> Place:
         return self._taken[-1].place if self._taken else self._counted
 
+    def _note_state(self, reads: list[_Read] | deque[_Read]) -> None:
+        """The last of these is where the source stands."""
+        if self._pass:
+            with self._own_randomness():
+                self._pass.note_state()
+            reads[-1] = reads[-1]._replace(place=self._pass.place)
+
     def _read(self) -> _Read:
-        before = self._generators()
-        with randomness.aside():
-            item = self._open() if self._items is None else self._next(self._items)
-            if item is _END and self._head.read:
-                self._head = _Place(self._head.seed, self._head.number + 1)
-                item = self._open()
-        if item is _END:
+        found = self._pass.ordering if self._pass else Ordering(self.source)
+        generators = [each for each in found.generators.values() if type(each) is torch.Generator]
+        before = [each.get_state() for each in generators]
+        try:
+            with self._own_randomness():
+                item = self._next()
+        except RefusalError:
+            raise
+        except Exception as error:  # as a pass began
+            item = Failure(error)
+        drawn = [(g, was, g.get_state()) for g, was in zip(generators, before, strict=True)]
+        return _Read(item, self._pass.place if self._pass else self._counted, drawn)
+
+    def _next(self) -> Any:
+        source, place, item = self.source, self._counted, END
+        if self._pass:
+            item, place = self._pass.next(), self._pass.place
+        elif place.read:
+            way = Resuming(source, place, self._on_pass, self._rereading, self._untouched)
+            self._pass, item = way.reach()
+        if item is END:
+            self._seeds = self._seeds or draws.seeds_now(self._number)
+            place = Place(
+                number=place.number + bool(place.read),
+                seeds=self._seeds,
+                reorders=place.reorders,
+                length=dataloaders.length_of(source),
+                trail=trails.EMPTY if self.is_checked else None,
+            )
+            self._pass, item = Pass.begun(source, place, self._on_pass)
+        if item is END:
             raise RuntimeError(
-                f"pass {self._head.number} over {type(self.source).__name__} has no items; give "
+                f"pass {place.number} over {type(source).__name__} has no items; give "
                 "job.stream a loader that starts again each time that it is iterated"
             )
-        self._head = self._head._replace(read=self._head.read + 1, skip=self._head.skip + 1)
-        return _Read(item, self._head, tuple(zip(before, self._generators(), strict=False)))
-
-    def _draw_again(self, read: _Read) -> None:
-        """A generator that is in `own=` too has been set back with the attempt that read it."""
-        generators = dataloaders.generators_of(self.source)
-        for each, (before, after) in zip(generators, read.draws, strict=False):
-            if each.get_state().equal(before):
-                each.set_state(after)
-
-    def _open(self) -> Any:
-        """Begins the pass at `_head`, and returns the first item after that."""
-        place, source = self._head, self.source
-        self._seed(0)
-        if self._on_pass:
-            self._on_pass(place.number)
-        self._set_generators(place.first)
-        self._head = place._replace(first=self._generators())
-        if place.state is not None:
-            source.load_state_dict(copy.deepcopy(place.state))  # it may keep what it is given
-        dataloaders.draw_as_if_new(source)
-        with _drawing_from(place.order, source):
-            items = self._items = iter(source) if isinstance(source, Iterable) else source
-            start = place.read - place.skip
-            if place.state is not None:
-                dataloaders.mend_after_load(source, place.state)
-                if dataloaders.draws_as_it_loads(items):
-                    self._set_generators(place.generators)
-                    self._seed(start)
-            item = next(items, _END)
-        if item is not _END and hasattr(source, "state_dict"):
-            if (now := digests.of_tree([source.state_dict()])) == place.opening:
-                start = 0  # many an `__iter__` starts its object afresh, whatever was loaded
-            self._head = self._head._replace(opening=place.opening if start else now)
-        for index in range(start + 1, place.read + 1):
-            self._seed(index)
-            item = next(items, _END)
         return item
 
-    def _next(self, items: Iterator[Any]) -> Any:
-        self._seed(self._head.read)
-        return next(items, _END)
-
-    def _seed(self, index: int) -> None:
-        seed = _seed_of(self._head.seed, self._head.number, index)
-        torch.default_generator.manual_seed(seed)
-        random.seed(seed)
-        numpy.random.seed(seed)
-
-    def _generators(self) -> tuple[torch.Tensor, ...]:
-        return tuple(each.get_state() for each in dataloaders.generators_of(self.source))
-
-    def _set_generators(self, states: Iterable[torch.Tensor]) -> None:
-        for each, state in zip(dataloaders.generators_of(self.source), states, strict=False):
-            each.set_state(state)
+    @contextmanager
+    def _own_randomness(self) -> Iterator[None]:
+        with randomness.aside():
+            if self._randomness:
+                self._randomness.restore()
+            try:
+                yield
+            finally:
+                self._randomness = Randomness.now()
 
 
-@contextmanager
-def _drawing_from(order: torch.Tensor | None, source: object) -> Iterator[None]:
-    """Makes one of PyTorch's samplers draw the order that it drew in an earlier release."""
-    with ExitStack() as undo:
-        for loader in dataloaders.within(source) if order is not None else ():
-            sampler, generator = dataloaders.sampler_of(loader), torch.Generator().set_state(order)
-            if sampler.generator is None and type(sampler) is torch.utils.data.RandomSampler:
-                seed = torch.empty((), dtype=torch.int64).random_(generator=generator)
-                generator.manual_seed(int(seed))
-            undo.callback(setattr, sampler, "generator", sampler.generator)
-            sampler.generator = generator
-        yield
+class _ViewsApart(TorchFunctionMode):  # type: ignore[misc]
+    """`deepcopy` would copy the whole shard that a batch is a slice of."""
 
-
-def _seed_of(*numbers: int) -> int:
-    return xxhash.xxh32_intdigest(repr(numbers).encode())
+    def __torch_function__(self, call: Any, _: Any, arguments: Any = (), by: Any = None) -> Any:
+        if call is torch.Tensor.__deepcopy__ and skeleton.is_dense(view := arguments[0]):
+            is_a_slice = view.untyped_storage().nbytes() > 2 * view.nbytes
+            if is_a_slice and not view.requires_grad:
+                return view.clone()
+        return call(*arguments, **by or {})
 
 
 def _copy_of(item: Any) -> Any:
     try:
-        return copy.deepcopy(item)
+        with _ViewsApart():
+            return item if type(item) is Failure else copy.deepcopy(item)
     except (TypeError, RuntimeError):  # such as an open file, or a tensor with a history
         return item

@@ -1,0 +1,114 @@
+"""What a source holds that may decide its order, though no `state_dict` need record it.
+
+That is its generators, its epoch and other counts, and any sequence that it shuffles in place. Each
+is named by its path of attributes from the source.
+"""
+
+import random
+from types import FunctionType, ModuleType
+from typing import Any
+
+import numpy
+import torch
+from torch.utils.data.dataloader import _BaseDataLoaderIter
+
+from firstfault.torch import skeleton
+from firstfault.torch.state import draws, trails
+from firstfault.torch.state.counts import Counts
+
+MAX_PARTS = 64
+MAX_IN_A_LIST = 16  # of transforms, stages or data sets. A longer one holds samples
+HEAD = 32  # elements, by which a sequence's order is known
+_EPOCHS = "epoch", "current_epoch", "cur_epoch"
+_NO_PARTS = type, ModuleType, FunctionType, torch.Tensor, torch.nn.Module, _BaseDataLoaderIter
+
+
+class Ordering:
+    def __init__(self, source: object) -> None:
+        self.generators: dict[str, Any] = {}
+        found, seen = [("", source)], {id(source)}
+        for path, part in found:
+            for name, value in _within(part):
+                if id(value) in seen or len(seen) >= MAX_PARTS:
+                    continue
+                if isinstance(value, draws.GENERATORS):
+                    if not isinstance(value, random.SystemRandom):
+                        self.generators[f"{path}.{name}"] = value
+                elif _is_a_part(value):
+                    found.append((f"{path}.{name}", value))
+                else:
+                    continue
+                seen.add(id(value))
+        self.parts: dict[str, Any] = dict(found)
+
+    def states(self) -> dict[str, Any]:
+        return {path: draws.state_of(each) for path, each in self.generators.items()}
+
+    def set_states(self, states: dict[str, Any]) -> None:
+        for path in states.keys() & self.generators.keys():
+            draws.set_state(self.generators[path], states[path])
+
+    def settings(self) -> dict[str, Any]:
+        return {path: v for path, v in self._values() if type(v) in (int, float, bool, str)}
+
+    def counts(self) -> dict[str, int]:
+        """With each epoch that a property shows, as a Hugging Face stream's does."""
+        shown = {f"{path}.epoch": _shown_epoch(part) for path, part in self.parts.items()}
+        return {path: v for path, v in (*shown.items(), *self._values()) if type(v) is int}
+
+    def set_counts(self, counts: dict[str, int]) -> None:
+        now = self.counts()
+        for path, count in counts.items():
+            if now.get(path, count) != count:
+                holder, _, name = path.rpartition(".")
+                part = self.parts[holder]
+                vars(part).update({name: count}) if name in vars(part) else part.set_epoch(count)
+
+    def orders(self) -> dict[tuple[str, int], bytes]:
+        """Of each sequence, with its length."""
+        sequences = ((path, each) for path, each in self._values() if _is_a_sequence(each))
+        return {(path, len(each)): _order_of(each[:HEAD]) for path, each in sequences}
+
+    def _values(self) -> list[tuple[str, Any]]:
+        return [("", self.parts[""])] + [
+            (f"{path}.{name}", value)
+            for path, part in self.parts.items()
+            for name, value in list(getattr(part, "__dict__", {}).items())
+        ]
+
+
+def epochs_in(counts: dict[str, int]) -> dict[str, int]:
+    return {path: n for path, n in counts.items() if path.rpartition(".")[2].strip("_") in _EPOCHS}
+
+
+def _within(part: object) -> list[tuple[str, Any]]:
+    found = []
+    for name, value in list(getattr(part, "__dict__", {}).items()):
+        if type(value) not in (list, tuple, dict):
+            found.append((name, value))
+        elif len(value) <= MAX_IN_A_LIST:
+            items = list(value.values() if type(value) is dict else value)
+            found += [(f"{name}[{index}]", each) for index, each in enumerate(items)]
+    return found
+
+
+def _is_a_part(value: object) -> bool:
+    kind = type(value)
+    is_ours = str(kind.__module__).startswith("firstfault.") and kind is not Counts
+    return bool(kind.__dictoffset__) and not (is_ours or issubclass(kind, _NO_PARTS))
+
+
+def _shown_epoch(part: Any) -> object:
+    is_shown = hasattr(type(part), "set_epoch") and hasattr(type(part), "epoch")
+    return part.epoch if is_shown and hasattr(part, "__dict__") else None
+
+
+def _is_a_sequence(value: Any) -> bool:
+    is_an_array = type(value) is numpy.ndarray or skeleton.is_dense(value)
+    return type(value) is list or (is_an_array and value.ndim > 0)
+
+
+def _order_of(head: Any) -> bytes:
+    if type(head) is list:
+        head = [each if type(each) in (int, str) else id(each) for each in head]
+    return trails.of_all(head)

@@ -1,0 +1,195 @@
+"""Brings a new process's source to a recorded place in a pass.
+
+A count is not a place: the same number of items may be other items. So each way there ends by
+comparing what it has read with the place's trail. The ways are tried from the quickest on, and if
+none leads there, the process stops before it trains on the wrong samples.
+"""
+
+import copy
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, suppress
+from typing import Any, NamedTuple
+
+from torch.utils.data import DataLoader
+
+from firstfault.torch.refusal import RefusalError
+from firstfault.torch.state import dataloaders, draws, trails
+from firstfault.torch.state.ordering import Ordering, epochs_in
+from firstfault.torch.state.passes import CHECKED_ITEMS, END, Failure, Pass, Place
+
+
+class _Way(NamedTuple):
+    loads: bool = False  # the source's state, in place of reading from the start of the pass
+    draws_on: bool = False  # the source draws no order as it opens, but may draw for each item
+    sets_counts: bool = False  # all that it had as the pass began, and not only its epoch
+    opens_alike: bool = False  # or its state holds something from earlier passes, and is needed
+    # Of each earlier pass, since a source or its workers may carry something on from those.
+    earlier_items: float = 0
+
+
+class Untouched(NamedTuple):
+    """A source as its stream was loaded. What differs later is the script's doing."""
+
+    epochs: dict[str, int]
+    states: dict[str, Any]
+
+    @classmethod
+    def of(cls, source: object) -> "Untouched":
+        ordering = Ordering(source)
+        return cls(epochs_in(ordering.counts()), ordering.states())
+
+
+class Resuming:
+    def __init__(
+        self,
+        source: Any,
+        place: Place,
+        on_pass: Callable[[int], object],
+        rereading: Callable[[], AbstractContextManager[object]],
+        untouched: Untouched,
+    ) -> None:
+        self._source, self._place, self._on_pass = source, place, on_pass
+        self._rereading, self._ordering = rereading, Ordering(source)
+        now = Untouched.of(source)
+        self._scripts_epochs = dict(now.epochs.items() - untouched.epochs.items())
+        self._scripts_states = {p: now.states[p] for p in _changed(untouched.states, now.states)}
+
+    def reach(self) -> tuple[Pass, Any]:
+        """Returns the pass, and the first item after that place."""
+        place, source = self._place, self._source
+        unloaded = list(self._unloaded()) if place.state is not None and place.trail else []
+        for tried, way in enumerate(self._ways()):
+            if tried:
+                dataloaders.drop_workers(source)
+                for each, state in unloaded:
+                    each.load_state_dict(copy.deepcopy(state))
+            with dataloaders.drawing_from(place.order, source):
+                if reached := self._go(way, place.trail):
+                    return reached
+        # Its items may depend on what the script has set on it since, as under a curriculum.
+        if place.latest is not None:
+            self._place = place._replace(state=place.latest, skip=0, state_trail=place.trail)
+            self._ordering.set_states(self._scripts_states)
+            if reached := self._go(_Way(loads=True), None):
+                return reached
+        raise RefusalError(
+            f"the first {place.read} items of pass {place.number} over {type(source).__name__} are "
+            "not those that the job has trained on, so going on from that count would repeat and "
+            "skip samples. Keep the data, its division and the batch size as they were, and "
+            "shuffle by the global generators or by on_pass. If that is as you intend, write "
+            "`job.stream(loader, checked=False)`"
+        )
+
+    def _ways(self) -> Iterator[_Way]:
+        place, source = self._place, self._source
+        start = _Way(earlier_items=int(place.reorders))
+        loads = [_Way(loads=True)] * (place.state is not None)
+        if place.trail and loads and not dataloaders.draws_in_workers(source):
+            is_untested = place.skip < CHECKED_ITEMS
+            if dataloaders.is_indexed(source) and not any(self._unloaded()):
+                if is_untested or place.reorders:  # a load shuffles once more than the pass did
+                    loads = []
+            elif is_untested and not place.reorders:
+                yield _Way(opens_alike=True)
+        yield start._replace(loads=bool(loads))
+        if not place.trail:
+            return
+        if loads:
+            yield from (_Way(loads=True, draws_on=True), _Way())
+        yield _Way(sets_counts=True)
+        if place.number and dataloaders.keeps_workers(source) and not place.reorders:
+            yield from (_Way(earlier_items=1), _Way(earlier_items=float("inf")))
+
+    def _go(self, way: _Way, wanted: trails.Trail | None) -> tuple[Pass, Any] | None:
+        place = self._place
+        self._read_earlier(way.earlier_items)
+        with self._rereading():
+            now, kept = self._open(way)
+        is_first = True
+        while True:
+            is_there = now.place.read == place.read
+            if is_there and wanted and now.place.trail != wanted:
+                return None
+            if way.draws_on or not is_first:
+                self._draw_as_then(now.place.read, kept)
+            if is_there:
+                errors = max(place.errors, now.place.errors)
+                now.place = place._replace(errors=errors)
+            with self._rereading():
+                item = now.next()
+            if is_first and way.loads and (is_there or not wanted) and item is not END:
+                if place.opening and now.shown() == place.opening:
+                    # Many an `__iter__` starts its object afresh, whatever was loaded.
+                    now.place, is_there, wanted = now.place._replace(read=1), False, None
+                elif is_there:
+                    self._draw_as_then(place.read, kept)
+            if is_first and way.opens_alike and now.shown() != place.opening:
+                return None
+            is_first = False
+            if is_there:
+                self._ordering.set_counts(self._scripts_epochs)
+                return now, item
+            if type(item) is Failure and now.place.errors > place.errors:
+                raise item.error
+            if item is END or (wanted and _begins_otherwise(now.place, place)):
+                return None if wanted else (now, END)
+
+    def _open(self, way: _Way) -> tuple[Pass, set[str]]:
+        """With the generators that the script or the source's own state has put in place."""
+        place, source, ordering = self._place, self._source, self._ordering
+        read, trail = place.read - place.skip, place.state_trail
+        if not way.loads:
+            read, trail = 0, place.trail and trails.EMPTY
+        now = Pass(source, place._replace(read=read, trail=trail, errors=0))
+        is_by_itself = way.loads and not dataloaders.is_indexed(source)
+        kept = set(self._scripts_states if is_by_itself and not place.skip else ())
+        ordering.set_states({p: s for p, s in place.first_states.items() if p not in kept})
+        counts = place.first_counts
+        ordering.set_counts(counts if way.sets_counts else epochs_in(counts))
+        now.announce(self._on_pass)
+        dataloaders.set_generators(source, place.first)
+        before = ordering.states()
+        if way.loads:
+            source.load_state_dict(copy.deepcopy(place.state))  # it may keep what it is given
+        now.open()
+        if way.loads:
+            dataloaders.mend_after_load(source, place.state)
+            if not place.seeds and dataloaders.draws_as_it_loads(now.items):
+                dataloaders.set_generators(source, place.generators)
+                now.seed_item(read)
+        return now, kept | _changed(before, ordering.states()) if is_by_itself else kept
+
+    def _draw_as_then(self, read: int, kept: set[str]) -> None:
+        of_all, of_source = self._place.drawn.get(read, ([], {}))
+        for generator, state in zip(draws.GLOBAL, of_all, strict=False):
+            draws.set_state(generator, state)
+        self._ordering.set_states({p: s for p, s in of_source.items() if p not in kept})
+
+    def _read_earlier(self, items: float) -> None:
+        for number in range(self._place.number if items else 0):
+            earlier = Pass(self._source, Place(number=number, seeds=self._place.seeds))
+            with self._rereading():
+                earlier.announce(self._on_pass)
+                earlier.open()
+            while earlier.place.read + earlier.place.errors < items:
+                with self._rereading():
+                    if earlier.next() is END:
+                        break
+
+    def _unloaded(self) -> Iterator[tuple[Any, Any]]:
+        """The states that undo a load. A loader would start its workers to show its own."""
+        source = self._source
+        is_a_loader = isinstance(source, DataLoader)
+        for each in (source.dataset, dataloaders.sampler_of(source)) if is_a_loader else [source]:
+            with suppress(Exception):  # it may have none, or none before its first item
+                yield each, copy.deepcopy(each.state_dict())
+
+
+def _changed(before: dict[str, Any], now: dict[str, Any]) -> set[str]:
+    return {path for path in before if trails.of_all(before[path]) != trails.of_all(now.get(path))}
+
+
+def _begins_otherwise(now: Place, then: Place) -> bool:
+    """By its labels, since the rest may not count."""
+    own, first = now.trail, then.first_trail
+    return now.read == 1 and own is not None and first is not None and own[0] != first[0]

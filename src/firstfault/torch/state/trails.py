@@ -1,0 +1,109 @@
+"""A running digest of a pass, by which a new process knows that it skips what had counted.
+
+Sound augmentation need not repeat. So an item is known by its indices where a sampler gives those.
+Otherwise it is known by its whole numbers and its text, which are labels, keys and tokens. Its
+pixels and other measurements count only while those labels have been the same in every item.
+"""
+
+from collections import deque
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager, suppress
+from typing import Any
+
+import msgspec
+import numpy
+import torch
+import xxhash
+from torch.utils.data.dataloader import _BaseDataLoaderIter
+
+from firstfault.torch import skeleton
+from firstfault.torch.state import dataloaders, digests
+
+MAX_DEPTH = 8
+
+# Of all labels; of all the rest; and of each item's labels, or None once two have differed.
+Trail = tuple[bytes, bytes, bytes | None]
+EMPTY: Trail = b"", b"", b""
+
+
+def extended(trail: Trail, item: Any) -> Trail:
+    labels, rest, usual = trail
+    parts = list(_parts(item))
+    own = _digest([part for part in parts if _is_a_label(part)])
+    labels = xxhash.xxh3_64_digest(labels + own)
+    if usual not in (b"", own):
+        return labels, b"", None
+    return labels, xxhash.xxh3_64_digest(rest + _digest(parts)), own
+
+
+def of_all(item: Any) -> bytes:
+    return _digest(list(_parts(item)))
+
+
+class Indices:
+    """Those that one iterator of a loader has drawn from its sampler, for items yet to come."""
+
+    def __init__(self, source: Any) -> None:
+        self._sampler = source._index_sampler if dataloaders.is_indexed(source) else None
+        self._drawn: deque[bytes] = deque()
+
+    @contextmanager
+    def watching(self) -> Iterator[None]:
+        plain = _BaseDataLoaderIter._next_index
+
+        def next_index(iterator: Any) -> Any:
+            index = plain(iterator)
+            if iterator._index_sampler is self._sampler:
+                self._drawn.append(of_all(index))
+            return index
+
+        _BaseDataLoaderIter._next_index = next_index
+        try:
+            yield
+        finally:
+            _BaseDataLoaderIter._next_index = plain
+
+    def take(self, items: object) -> str | None:
+        """Names the item that has just been given, or has raised, if a sampler chose it."""
+        with_workers, taken = getattr(items, "_send_idx", 0) - getattr(items, "_rcvd_idx", 0), None
+        while len(self._drawn) > with_workers:
+            taken = self._drawn.popleft().hex()
+        return taken
+
+
+def _parts(value: Any, depth: int = MAX_DEPTH) -> Iterator[Any]:
+    if isinstance(value, numpy.ndarray) and value.dtype.hasobject:
+        value = value.tolist()
+    if isinstance(value, torch.Tensor):
+        yield from filter(skeleton.is_dense, [skeleton.local(value)])
+    elif isinstance(value, numpy.ndarray | numpy.generic):
+        yield numpy.asarray(value)
+    elif type(value) in (int, str, float, bytes):
+        yield value
+    elif type(value) is list and set(map(type, value)) == {int}:
+        with suppress(OverflowError):
+            yield msgspec.msgpack.encode(value).hex()
+    elif depth:
+        if not isinstance(value, list | tuple):
+            value = value if isinstance(value, Mapping) else getattr(value, "__dict__", {})
+            value = [value[key] for key in sorted(value, key=str)]
+        for each in value:
+            yield from _parts(each, depth - 1)
+
+
+def _is_a_label(part: Any) -> bool:
+    if isinstance(part, torch.Tensor):
+        return part.element_size() > 1 and not (part.is_floating_point() or part.is_complex())
+    if isinstance(part, numpy.ndarray):
+        return part.itemsize > 1 and part.dtype.kind in "iuU"
+    return type(part) in (int, str)
+
+
+def _digest(parts: list[Any]) -> bytes:
+    hasher = xxhash.xxh3_64()
+    for part in parts:
+        if isinstance(part, torch.Tensor):
+            hasher.update(digests.of_tensors([part])[0])
+        else:
+            hasher.update(part.tobytes() if type(part) is numpy.ndarray else f"{part!a},".encode())
+    return hasher.digest()

@@ -1,0 +1,322 @@
+"""A stream gives what its source would, and a new process goes on with the very same samples."""
+
+import gc
+import itertools
+import random
+from itertools import islice
+
+import numpy as np
+import pytest
+
+pytest.importorskip("torchdata")
+
+import torch
+from torch.utils import data
+from torchdata.stateful_dataloader import StatefulDataLoader
+
+from firstfault.torch import Counts, RefusalError, Stream
+from firstfault.torch.state import snapshot
+from firstfault.torch.state.own import Own
+
+SIZE = 12
+
+
+def process(*sources, state=b"", on_pass=None, **options):
+    gc.collect()  # a new process inherits no workers
+    own = Own([Stream(each, on_pass, number, **options) for number, each in enumerate(sources)])
+    own.load(state)
+    return own
+
+
+def read(own, steps, stream=0, take=next):
+    items = []
+    for _ in range(steps):
+        own.open()
+        items.append(int(take(own.streams[stream])))
+        own.close(), own.count()
+    return items
+
+
+def seed(of_torch=0, of_python=0):
+    torch.manual_seed(of_torch), random.seed(of_python), np.random.seed(0)
+
+
+class Order(data.IterableDataset):
+    """As a data set, or as a sampler."""
+
+    def __init__(self, draw):
+        self.draw, self.samples, self.passes = draw, list(range(SIZE)), 0
+        self.rng = np.random.default_rng()
+
+    def __iter__(self):
+        return iter(self.draw(self))
+
+
+def shuffled(own):
+    return random.sample(own.samples, SIZE)
+
+
+def in_place(own):
+    random.shuffle(own.samples)
+    return own.samples
+
+
+def buffered(own):
+    held = []
+    for each in own.samples:
+        held.append(each)
+        if len(held) == 5:
+            yield held.pop(random.randrange(5))
+    yield from held
+
+
+def counted(own):
+    yield from random.Random(own.passes).sample(own.samples, SIZE)
+    own.passes += 1
+
+
+class Offsets(Counts):
+    def __next__(self):
+        return torch.randint(10**6, ())
+
+
+class Forgetful(Counts):
+    """Its state is how far it has filled its buffer, as a Hugging Face stream's is."""
+
+    def __iter__(self):
+        held = []
+        while self.at < SIZE:
+            held.append(self.at)
+            self.at += 1
+            if len(held) == 5:
+                yield held.pop(random.randrange(5))
+        yield from held
+        self.at = 0
+
+
+class Deferring(data.Sampler):
+    given = start = 0
+
+    def __iter__(self):
+        self.given, self.start = self.start, 0
+        while self.given < SIZE:
+            self.given += 1
+            yield self.given - 1
+
+    def state_dict(self):
+        return {"given": self.given}
+
+    def load_state_dict(self, state):
+        self.start = state["given"]
+
+
+ORDERS = {
+    "shuffled": shuffled,
+    "in place": in_place,
+    "buffered": buffered,
+    "counted": counted,
+    "own generator": lambda own: own.rng.permutation(SIZE).tolist(),
+    "unseeded": lambda _: np.random.default_rng().permutation(SIZE).tolist(),
+    "unseeded in Python": lambda own: random.Random().sample(own.samples, SIZE),
+}
+FORMS = {
+    "set": lambda order: data.DataLoader(order),
+    "stateful set": lambda order: StatefulDataLoader(order),
+    "sampler": lambda order: data.DataLoader(range(SIZE), sampler=order),
+    "stateful sampler": lambda order: StatefulDataLoader(range(SIZE), sampler=order),
+}
+KEPT = {"num_workers": 1, "persistent_workers": True}
+SOURCES = {
+    f"{order} {form}": lambda order=order, form=form: FORMS[form](Order(ORDERS[order]))
+    for order, form in itertools.product(ORDERS, FORMS)
+} | {
+    "shuffled in kept workers": lambda: data.DataLoader(Order(shuffled), **KEPT),
+    "buffered in kept workers": lambda: data.DataLoader(Order(buffered), **KEPT),
+    "random offsets": Offsets,
+    "forgetful": lambda: Forgetful(at=0),
+    "deferring sampler": lambda: StatefulDataLoader(range(SIZE), sampler=Deferring()),
+}
+
+
+@pytest.mark.parametrize("kind", SOURCES)
+def test_each_new_process_reads_what_the_first_would_have(kind):
+    seed()
+    first = process(SOURCES[kind]())
+    got, state = read(first, 1), first.counted
+    wanted, first = got + read(first, 3 * SIZE), None
+    for steps in (2, 4, 5, 1, 6, 13, 5):
+        seed(steps, steps)
+        got += read(later := process(SOURCES[kind](), state=state), steps)
+        state, later = later.counted, None
+    assert got == wanted
+
+
+def test_ranks_that_seed_a_generator_alike_draw_alike_from_it_and_from_no_other():
+    def of_rank(rank, draw):
+        seed(of_torch=rank)
+        return read(process(Order(draw)), 2 * SIZE)
+
+    assert of_rank(0, shuffled) == of_rank(1, shuffled)
+    assert of_rank(0, lambda _: torch.randperm(SIZE)) != of_rank(1, lambda _: torch.randperm(SIZE))
+
+
+def test_a_seed_that_the_source_sets_holds_through_its_pass():
+    random.seed(0)
+    wanted = list(Order(buffered))
+    assert read(process(Order(buffered), on_pass=random.seed), SIZE) == wanted
+
+
+def test_two_streams_shuffle_apart():
+    seed()
+    own = process(*(data.DataLoader(range(SIZE), shuffle=True) for _ in range(2)))
+    assert read(own, SIZE, stream=0) != read(own, SIZE, stream=1)
+
+
+@pytest.mark.parametrize("form", FORMS)
+@pytest.mark.parametrize("samples", [range(SIZE - 1, -1, -1), range(3)])
+def test_a_source_that_gives_other_samples_than_had_counted_is_refused(form, samples):
+    read(first := process(FORMS[form](Order(lambda own: own.samples))), 7)
+    later = process(FORMS[form](Order(lambda _: samples)), state=first.counted)
+    with pytest.raises(RefusalError, match="first 7 items of pass 0"):
+        read(later, 1)
+
+
+def test_a_stream_that_is_not_checked_goes_on_from_its_count():
+    read(first := process(range(SIZE)), 7)
+    assert read(process(range(50, 99), state=first.counted, is_checked=False), 1) == [57]
+
+
+@pytest.mark.parametrize("is_indexed", [True, False])
+def test_augmentation_that_cannot_be_repeated_is_not_refused(is_indexed):
+    def make():
+        samples = range(SIZE) if is_indexed else Order(lambda own: own.samples)
+        label = float if is_indexed else int
+        noise = random.SystemRandom().random
+        return data.DataLoader(samples, collate_fn=lambda each: (label(*each), noise()))
+
+    def take(stream):
+        return next(stream)[0]
+
+    read(first := process(make()), 7, take=take)
+    assert read(process(make(), state=first.counted), 1, take=take) == [7]
+
+
+class Tokens(Counts):
+    length = 1
+
+    def __next__(self):
+        self.at += Tokens.length
+        return self.at
+
+
+def test_a_source_with_a_state_may_give_longer_items_as_the_script_asks(monkeypatch):
+    read(first := process(Tokens(at=0)), 7)
+    monkeypatch.setattr(Tokens, "length", 10)
+    assert read(process(Tokens(at=0), state=first.counted), 2) == [17, 27]
+
+
+def test_workers_give_their_items_in_an_order_that_can_be_repeated():
+    loader = data.DataLoader(range(SIZE), num_workers=2, in_order=False)
+    assert read(process(loader), SIZE) == list(range(SIZE)) and loader.in_order
+
+
+def test_an_epoch_that_the_script_sets_holds_from_the_next_pass():
+    def make(state=b""):
+        sampler = data.DistributedSampler(range(SIZE), 1, 0)
+        return process(StatefulDataLoader(range(SIZE), sampler=sampler), state=state), sampler
+
+    first, sampler = make()
+    sampler.set_epoch(1), read(first, 7)
+    later, its_sampler = make(first.counted)
+    sampler.set_epoch(2), its_sampler.set_epoch(2)
+    assert read(later, SIZE) == read(first, SIZE)
+
+
+def past_errors(stream):
+    try:
+        return next(stream)
+    except ZeroDivisionError:
+        return next(stream)
+
+
+def corrupt(samples):
+    return samples[0] + 0 // (samples[0] - 2)
+
+
+@pytest.mark.parametrize("samples", [range(SIZE), Order(lambda own: own.samples)])
+def test_an_error_that_the_script_has_caught_is_passed_again(samples):
+    read(first := process(data.DataLoader(samples, collate_fn=corrupt)), 5, take=past_errors)
+    later = process(data.DataLoader(samples, collate_fn=corrupt), state=first.counted)
+    assert read(later, 2, take=past_errors) == [6, 7]
+
+
+def test_an_error_that_is_read_ahead_waits_for_the_scripts_own_call():
+    read(own := process(data.DataLoader(range(SIZE), collate_fn=corrupt)), 2)
+    assert own.streams[0].ahead() == []
+    with pytest.raises(ZeroDivisionError):
+        read(own, 1)
+    assert read(own, 1) == [3]
+
+
+def test_nothing_is_read_ahead_of_a_block_that_steers_its_source():
+    class Steered:
+        def __next__(self):
+            return self.length
+
+    own, lengths = process(source := Steered()), itertools.count()
+
+    def take(stream):
+        source.length = next(lengths)
+        return next(stream)
+
+    read(own, 2, take=take), own.streams[0].ahead()
+    assert read(own, 1, take=take) == [2]
+
+
+def test_a_slice_is_kept_without_its_shard():
+    own = process(torch.arange(10**5).split(4))
+    own.open(), next(own.streams[0])
+    assert own.streams[0].taken()[0].untyped_storage().nbytes() == 32
+
+
+def test_a_stream_that_only_an_earlier_step_has_read_is_not_passed_over():
+    read(own := process(range(SIZE)), 1)
+    own.open(), own.close(), own.put_back(), own.borrow(b"", [[5]])
+    assert not own.streams[0].was_passed_over
+
+
+def test_each_item_that_is_read_again_is_declared():
+    read(first := process(range(SIZE)), 7)
+    sections = []
+    later = process(range(SIZE), state=first.counted, rereading=lambda: sections.append(1) or torch.no_grad())  # fmt: skip
+    assert read(later, 1) == [7] and len(sections) > 7
+
+
+def test_a_batch_that_counted_unknown_to_this_process_reopens_nothing():
+    seed()
+    read(own := process(Order(in_place)), 3)
+    wanted = own.streams[0].source.samples[4:]
+    own.open(), next(own.streams[0])
+    offered = own.close()
+    own.put_back(), own.follow(offered)
+    assert read(own, SIZE - 4) == wanted
+
+
+def test_a_bare_loaders_pass_that_was_never_recorded_is_not_taken_for_the_first():
+    list(islice(loader := StatefulDataLoader(Order(shuffled)), 3))
+    with pytest.raises(RefusalError, match="does not say which pass"):
+        process(loader, state=snapshot.pack([loader.state_dict()]), on_pass=print)
+
+
+@pytest.mark.parametrize("replicas", [2, 3])
+def test_a_place_shows_whether_the_data_is_divided_as_before(replicas):
+    class Lines(Counts):
+        def __next__(self):
+            self.at += 1
+            return self.at * stride
+
+    stride = 2
+    read(first := process(Lines(at=0)), 7)
+    stride, later = replicas, process(Lines(at=0), state=first.counted)
+    assert later.streams[0].is_divided_as_before() == (replicas == 2)
+    assert replicas == 3 or read(later, 2) == [16, 18]
