@@ -55,6 +55,7 @@ class Place(Struct, frozen=True, array_like=True):
     is_left_out: bool = False  # it is of another replica's batch, and its own is dealt again
     is_spoiled: bool = False  # it is of its own, which is skipped
     items: bytes = b""  # a digest of what its streams gave, in a loop's first steps
+    randomness: bytes = b""  # its global generators' states, in the step after a checkpoint
 
     @property
     def counts(self) -> bool:
