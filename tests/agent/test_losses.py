@@ -91,7 +91,7 @@ def test_an_ending_is_read_before_the_rest_however_far_behind_the_reader_is(tmp_
 def test_overwritten_kernel_records_are_counted_even_across_a_restart(tmp_path, monkeypatch):
     ring = []
 
-    def open_device(path, sink, cursor):
+    def open_device(path, sink, cursor, on_loss):
         """Like /dev/kmsg, it gives what the ring still holds, one record a read."""
         kernel, reader = socket.socketpair(type=socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
         for number in ring:
@@ -150,7 +150,7 @@ def test_a_record_from_before_a_release_does_not_convict_again(tmp_path, reporte
 def test_a_gpu_that_died_between_a_reboot_and_the_agents_start_counts(
     tmp_path, monkeypatch, rebooted
 ):
-    def open_device(path, sink, cursor):
+    def open_device(path, sink, cursor, on_loss):
         ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
         devices.append(ours)
         for number, line in enumerate((PORT_DOWN, XID_79)):

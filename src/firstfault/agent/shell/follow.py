@@ -8,14 +8,17 @@ import asyncio
 import mmap
 import os
 import re
+import zlib
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
-from msgspec import Struct
 from msgspec.structs import replace
 
+from firstfault.agent.shell import rotation
 from firstfault.agent.shell.inotify import Notifier
+from firstfault.agent.shell.rotation import TAIL_BYTES
+from firstfault.agent.shell.rotation import Cursor as Cursor
 from firstfault.rank.run_folder import EPOCH_PREFIX
 
 CHUNK_BYTES = 64 << 10  # also the longest line; a longer one is passed on in pieces
@@ -25,7 +28,8 @@ MAX_SEARCH_BYTES = 1 << 30  # for its last traceback, at about 1 GB a second
 POLL_S = 0.05  # for a file that cannot be watched, or is being rotated
 CHECK_S = 2.0  # for one that is watched: a network file system sends no notices
 TRIM_BYTES = 1 << 20  # disk is given back in multiples of this
-_OF_A_GPU = ";NVRM: "
+_OF_A_GPU = "NVRM: "
+_BOOTS = "Linux version "  # in a kernel's first lines
 KMSG_RECORD_BYTES = 8192
 KMSG_RECORDS_A_TURN = 500
 MAX_KMSG_TURNS = 1024  # more records than the largest ring holds, so a live flood cannot hold us
@@ -36,43 +40,48 @@ _CRASH_REPORTS = (b"Traceback (most recent call last)", b"terminate called after
 _EPOCH = re.compile(rf"{EPOCH_PREFIX}([0-9]{{1,9}})")
 
 
-class Cursor(Struct, frozen=True, array_like=True):
-    inode: int
-    offset: int  # in the kernel's buffer: the sequence number of the next record
-    epoch: int | None = None
-    end: int | None = None  # for a stretch of a file that was put off: where it ends
-
-
 START = Cursor(0, 0)
 
 
 class FileFollower:
-    def __init__(self, path: Path, sink: Sink, cursor: Cursor | None, gap_s: float = 0.0) -> None:
+    def __init__(
+        self,
+        path: Path,
+        sink: Sink,
+        cursor: Cursor | None,
+        gap_s: float = 0.0,
+        on_loss: Callable[[], object] = lambda: None,
+    ) -> None:
         """With no cursor it starts at the end. After a read, it lets lines gather for `gap_s`.
 
+        `on_loss` is called once for each gap: a file that it can no longer read to its end.
         Raises OSError for a file that exists and cannot be read. A missing one is waited for.
         """
-        self._path, self._sink, self._gap_s = path, sink, gap_s
+        self._path, self._sink, self._gap_s, self._on_loss = path, sink, gap_s, on_loss
         self._loop = asyncio.get_running_loop()
         self._descriptor: int | None = None
         self._unwatch: Callable[[], None] | None = None
         self._inode = self._offset = self._trimmed = 0
-        self._partial = b""
+        self._awaited = 0  # the inode of a new log that is still empty
+        self._partial = self._tail = b""  # an unfinished line, and the last bytes before it
+        self._modified_ns: int | None = None  # of the file, when all of it had last been read
+        self._ahead: list[int] = []  # rotated files, opened at once since their names move on
         self._epoch = cursor.epoch if cursor else None
         self._end = cursor.end if cursor else None
-        old = _rotated(path, cursor)
-        self._rotating = old is not None
+        self._is_rewritten = self._is_in_a_gap = self._rotating = False
         self._busy = True  # a read is coming soon, whatever the notices say
-        if (size := self._open(old or path)) is not None:
-            if cursor is None:
-                self._offset = size
-            elif cursor.inode == self._inode and cursor.offset <= size:
-                self._offset = max(self._offset, cursor.offset)
+        if cursor and cursor.inode:
+            if not self._find(cursor) and cursor.offset:
+                self._lose()
+        elif self._open(path) and cursor is None:
+            self._go_to(self._offset + self._unread_bytes())
         self._timer = self._loop.call_later(0, self._turn)
 
     @property
     def cursor(self) -> Cursor:
-        return Cursor(self._inode, self._offset - len(self._partial), self._epoch, self._end)
+        tail = zlib.crc32(self._tail) if self._tail else None
+        offset = self._offset - len(self._partial)
+        return Cursor(self._inode, offset, self._epoch, self._end, tail, self._modified_ns)
 
     @property
     def finished(self) -> bool:
@@ -82,7 +91,7 @@ class FileFollower:
     def drain(self, last: bool = False) -> None:
         """Reads what the file holds now. If the writer is gone, an unfinished line is one too."""
         self._read_bytes(self._unread_bytes())
-        if not self._unread_bytes() and self._reopen():
+        while not self._unread_bytes() and self._reopen():
             self._read_bytes(self._unread_bytes())
         if last:
             self._finish_line()
@@ -113,7 +122,7 @@ class FileFollower:
         A hole moves no offset, so unlike rotation it needs no help from the writer, and unlike
         truncation it cannot take a line that was written meanwhile.
         """
-        end = (self._offset - size) // TRIM_BYTES * TRIM_BYTES
+        end = (self._offset - max(size, CHUNK_BYTES + TAIL_BYTES)) // TRIM_BYTES * TRIM_BYTES
         if end <= self._trimmed:
             return
         self._trimmed = end
@@ -127,6 +136,8 @@ class FileFollower:
     def close(self) -> None:
         self._timer.cancel()
         self._release()
+        while self._ahead:
+            os.close(self._ahead.pop())
 
     def _notice(self, moved: bool) -> None:
         self._rotating |= moved
@@ -144,7 +155,9 @@ class FileFollower:
         self._timer = self._loop.call_later(delay_s, self._turn)
 
     def _unread_bytes(self) -> int:
-        size = 0 if self._descriptor is None else os.fstat(self._descriptor).st_size
+        if self._descriptor is None or self._is_rewritten:
+            return 0
+        size = os.fstat(self._descriptor).st_size
         return max(0, min(size, self._end or size) - self._offset)
 
     def _peek(self, offset: int, size: int) -> bytes:
@@ -166,17 +179,36 @@ class FileFollower:
         if offset <= self._offset:
             return []
         stretch = replace(self.cursor, end=offset)
-        self._offset, self._partial, self._epoch = offset, b"", None
+        self._go_to(offset)
+        self._epoch = None
         return [stretch]
 
     def _read_bytes(self, size: int) -> None:
         while size > 0 and (read := self._read()):
             size -= read
 
+    def _go_to(self, offset: int) -> None:
+        self._offset, self._partial = offset, b""
+        if self._descriptor is not None:
+            self._tail = rotation.bytes_before(self._descriptor, offset)
+
+    def _next_bytes(self, size: int) -> bytes:
+        """None come from a file that no longer holds what was last read."""
+        known = self._tail + self._partial
+        data = self._peek(self._offset - len(known), len(known) + size)
+        self._is_rewritten = self._descriptor is not None and (
+            not data.startswith(known) if known else self._was_copied_away(self._descriptor)
+        )
+        return b"" if self._is_rewritten else data[len(known) :]
+
+    def _was_copied_away(self, descriptor: int) -> bool:
+        """Of a file that had been empty, only a new rotated one shows that."""
+        is_changed = os.fstat(descriptor).st_mtime_ns != self._modified_ns
+        return is_changed and bool(rotation.written_after(self._path, self.cursor))
+
     def _read(self) -> int:
         left = CHUNK_BYTES if self._end is None else max(0, self._end - self._offset)
-        data = self._peek(self._offset, min(left, CHUNK_BYTES))
-        if data:
+        if data := self._next_bytes(min(left, CHUNK_BYTES)):
             self._offset += len(data)
             held = self._partial + data
             end = max(held.rfind(b"\n"), held.rfind(b"\r")) + 1
@@ -187,36 +219,89 @@ class FileFollower:
         return len(data)
 
     def _reopen(self) -> bool:
-        """At the end of the open file: whether there is another beginning to read from."""
+        """At the end of the open file: whether there is another place to read from."""
         if self._end is not None:
             return False
         try:
-            found = self._path.stat()
-            if self._descriptor is not None and found.st_ino == self._inode:
-                self._rotating = False
-                if found.st_size >= self._offset:
-                    return False
-            elif self._descriptor is not None and found.st_size == 0:
-                return False  # until the writer has moved over, it may still add to the old file
-            self._finish_line()
-            self._release()
-            return self._open(self._path) is not None
+            return self._move_on()
+        except FileNotFoundError:
+            return False
         except OSError:
+            self._lose()
             return False
 
-    def _open(self, path: Path) -> int | None:
-        """The file's size, if there is one."""
+    def _lose(self) -> None:
+        if not self._is_in_a_gap:
+            self._loop.call_soon(self._on_loss)
+        self._is_in_a_gap = True
+
+    def _move_on(self) -> bool:
+        if self._descriptor is not None and not self._ahead:
+            found = self._path.stat()
+            self._next_bytes(0)
+            if self._is_rewritten:
+                self._find(self.cursor, is_in_place=False)
+                return self._descriptor is not None
+            self._modified_ns = os.fstat(self._descriptor).st_mtime_ns
+            if found.st_ino == self._inode:
+                self._rotating = self._is_in_a_gap = False
+                return False
+            if found.st_size or found.st_ino != self._awaited:
+                self._awaited = found.st_ino
+                self._look_ahead(self.cursor)
+            if not (found.st_size or self._ahead):
+                return False  # until the writer has moved over, it may still add to the old file
+        return self._next_file()
+
+    def _find(self, cursor: Cursor, is_in_place: bool = True) -> bool:
+        """Goes to the cursor's place if any file still holds it, and else to what came next."""
+        is_in_place = is_in_place and rotation.holds(self._path, cursor)
+        if is_in_place and cursor.offset:
+            homes = [self._path]
+        else:
+            homes = [each.path for each in rotation.copies_of(self._path, cursor)]
+            self._look_ahead(cursor)
+        if homes and self._open(homes[-1]):
+            self._go_to(max(self._offset, cursor.offset))
+            return True
+        self._next_file()
+        return is_in_place
+
+    def _look_ahead(self, cursor: Cursor) -> None:
+        for each in rotation.written_after(self._path, cursor):
+            with suppress(OSError):
+                if not each.is_compressed:
+                    self._ahead.append(os.open(each.path, os.O_RDONLY | os.O_NONBLOCK))
+                    continue
+            self._lose()
+
+    def _next_file(self) -> bool:
+        self._finish_line()
+        if not self._ahead:
+            return self._open(self._path)
+        self._release()
+        self._begin(self._ahead.pop(0))
+        return True
+
+    def _open(self, path: Path) -> bool:
+        """Whether there is such a file."""
+        self._release()
         try:
-            self._descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
+            self._begin(os.open(path, os.O_RDONLY | os.O_NONBLOCK))
         except FileNotFoundError:
-            return None
-        found = os.fstat(self._descriptor)
-        self._inode, self._offset = found.st_ino, 0
-        with suppress(OSError):  # a trimmed file begins with a hole
-            self._offset = os.lseek(self._descriptor, 0, os.SEEK_DATA)
-        self._trimmed = 0
-        self._unwatch = Notifier.watch(path, self._notice)
-        return found.st_size
+            return False
+        self._unwatch, self._rotating = Notifier.watch(path, self._notice), path != self._path
+        return True
+
+    def _begin(self, descriptor: int) -> None:
+        found = os.fstat(descriptor)
+        self._descriptor, self._inode, self._modified_ns = (
+            descriptor,
+            found.st_ino,
+            found.st_mtime_ns,
+        )
+        self._trimmed, self._is_rewritten = 0, False
+        self._go_to(rotation.first_byte(descriptor))
 
     def _release(self) -> None:
         if self._unwatch:
@@ -230,6 +315,7 @@ class FileFollower:
         self._pass_on(partial)
 
     def _pass_on(self, data: bytes) -> None:
+        self._tail = (self._tail + data[-TAIL_BYTES:])[-TAIL_BYTES:]
         text = data.decode("utf-8-sig", "replace")
         lines = [line for line in text.replace("\r", "\n").split("\n") if line]
         start = 0
@@ -243,17 +329,6 @@ class FileFollower:
             self._sink(lines[start:], self._epoch)
 
 
-def _rotated(path: Path, cursor: Cursor | None) -> Path | None:
-    """Where the file that the cursor is in has gone, such as to kern.log.1."""
-    with suppress(OSError):
-        if cursor and cursor.inode and not (path.exists() and path.stat().st_ino == cursor.inode):
-            numbered = re.compile(rf"{re.escape(path.name)}[-.0-9]+")
-            for other in path.parent.iterdir():
-                if numbered.fullmatch(other.name) and other.stat().st_ino == cursor.inode:
-                    return other
-    return None
-
-
 class KernelFollower:
     """Reads /dev/kmsg, where each read gives one record: `level,sequence,time,flags;text`."""
 
@@ -264,7 +339,7 @@ class KernelFollower:
         self.passed_over: list[str] = []  # those of the old records that are about GPUs
         # Reading past the old records, rather than seeking, tells us where the new ones begin.
         while cursor is None and (lines := self._records()):
-            self.passed_over += (line for line in lines if _OF_A_GPU in line)
+            self.passed_over += (line for line in lines if f";{_OF_A_GPU}" in line)
         self._loop.add_reader(descriptor, self._turn)
         # An overrun raises POLLERR, on which the event loop stops watching a descriptor.
         self._timer = self._loop.call_later(CHECK_S, self._check)
@@ -316,10 +391,28 @@ class KernelFollower:
 Follower = FileFollower | KernelFollower
 
 
-def follow(path: Path, sink: Sink, cursor: Cursor | None) -> Follower:
+def gpu_lines_of_this_boot(path: Path, cursor: Cursor) -> tuple[list[str], Cursor]:
+    """From a kernel log that is a file, whose cursor is of an earlier boot. Gives its end too."""
+    boots: list[list[str]] = []
+
+    def sift(lines: list[str], _: int | None) -> None:
+        for line in lines:
+            if _BOOTS in line:
+                boots[:] = [[]]
+            elif boots and _OF_A_GPU in line:
+                boots[0].append(line)
+
+    with closing(FileFollower(path, sift, cursor)) as log:
+        log.drain()
+        return boots[0] if boots else [], log.cursor
+
+
+def follow(
+    path: Path, sink: Sink, cursor: Cursor | None, on_loss: Callable[[], object] = lambda: None
+) -> Follower:
     """Follows one of the host's own logs. Raises OSError if it cannot be read."""
     if path.is_char_device():
         return KernelFollower(os.open(path, os.O_RDONLY | os.O_NONBLOCK), sink, cursor)
     if path.exists() and not path.is_file():
         raise OSError(f"{path} is neither a file nor the kernel's log device")
-    return FileFollower(path, sink, cursor)
+    return FileFollower(path, sink, cursor, on_loss=on_loss)

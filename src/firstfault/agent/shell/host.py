@@ -26,7 +26,13 @@ from firstfault.agent.core.renewal import with_hardware_of
 from firstfault.agent.diagnosis.runner import TestProcesses
 from firstfault.agent.shell import rendezvous, stand_in
 from firstfault.agent.shell.datagrams import ProbeSocket
-from firstfault.agent.shell.follow import Cursor, Follower, KernelFollower, follow
+from firstfault.agent.shell.follow import (
+    Cursor,
+    Follower,
+    KernelFollower,
+    follow,
+    gpu_lines_of_this_boot,
+)
 from firstfault.agent.shell.health import HealthCheck
 from firstfault.agent.shell.inventory import HostInventory
 from firstfault.agent.shell.launch import Launcher, SeesProcesses
@@ -54,6 +60,7 @@ BOOKMARK_S = 1.0  # this much reading, or one bulk turn's, is repeated after a c
 ACK_POLL_S = 0.02
 # What follows the number in a `skipped` event.
 OVERWRITTEN = "kernel records were overwritten before they were read"
+ROTATED_AWAY = "gaps may be in the host's logs, where one was cut, compressed or unreadable"
 ABANDONED = "lines of a rank that had ended were not recorded before the agent stopped"
 
 _log = structlog.get_logger()
@@ -137,7 +144,10 @@ class HostAgent:
     def close(self, for_good: bool = False) -> None:
         """The run folder goes first. Once the lock is given up, it may be the next agent's."""
         if self._open:
-            self._bookmark()
+            try:
+                self._bookmark()
+            except Exception:  # its successor then reads a second's lines again, as after a crash
+                _log.exception("the agent could not note how far it had read")
             self._open = False
             # Otherwise ranks still use it, or a successor must learn their ends.
             if for_good or self._rank_processes.empty:
@@ -281,10 +291,15 @@ class HostAgent:
         """
         marks = self._spool.bookmarks
         sinks = dict.fromkeys(self._config.agent.logs, self._on_monitor_lines)
-        if self._paths.kernel_log:
-            sinks.setdefault(self._paths.kernel_log, self._on_kernel_lines)
+        if kernel := self._paths.kernel_log:
+            sinks.setdefault(kernel, self._on_kernel_lines)
+            left = marks.cursors.get(str(kernel)) if marks and marks.boot != boot_id() else None
+            if left and kernel.is_file():
+                news, self._cursors[str(kernel)] = gpu_lines_of_this_boot(kernel, left)
+                self._loop.call_soon(self.feed, news)
         for path, sink in sinks.items():
-            log = self._logs[str(path)] = follow(path, sink, self._cursors.get(str(path)))
+            cursor = self._cursors.get(str(path))
+            log = self._logs[str(path)] = follow(path, sink, cursor, self._on_lost_log)
             self._cleanup.callback(log.close)
             if isinstance(log, KernelFollower):
                 self._numbering = Numbering(log.cursor.offset)
@@ -320,6 +335,9 @@ class HostAgent:
         if missing := self._numbering.missing(lines):
             self.apply(partial(self._core.on_skipped, OVERWRITTEN, missing))
         self.feed(lines, epoch)
+
+    def _on_lost_log(self) -> None:
+        self.apply(partial(self._core.on_skipped, ROTATED_AWAY, 1))
 
     def _on_monitor_lines(self, lines: list[str], epoch: int | None) -> None:
         self.apply(lambda now: self._core.on_lines(lines, now, None, epoch, monitor=True))
