@@ -1,6 +1,8 @@
 """When `firstfault run` itself goes wrong, a healthy job goes on, and no rank is left behind."""
 
 import os
+import shutil
+import signal
 import socket
 import subprocess
 import sys
@@ -9,6 +11,7 @@ import psutil
 import pytest
 
 from firstfault.agent.shell import store_server
+from firstfault.cli.run.local import free_ports
 from tests.run.conftest import PATIENCE_S, needs_torch, script, until
 
 pytestmark = pytest.mark.job
@@ -66,6 +69,77 @@ HostAgent.apply = apply
 
     assert job.wait() == 0
     assert len(job.pids(0) + job.pids(1)) == 2 and not job.told("Verdict")
+
+
+@pytest.mark.parametrize("nodes", [1, 2])
+@pytest.mark.parametrize("fails", [False, True])
+def test_a_job_whose_folder_is_removed_ends_as_its_ranks_do(run, tmp_path, nodes, fails):
+    flags = f"--nnodes={nodes}", "--nproc-per-node=2", f"--master-port={free_ports(1)}"
+    path = script(tmp_path, TRAINS)
+    jobs = [run(*flags, f"--node-rank={node}", path) for node in range(nodes)]
+    until(lambda: all(jobs[rank // 2].pids(rank) for rank in range(2 * nodes)))
+
+    for number, job in enumerate(jobs):
+        next(job.folder.glob("firstfault-*")).rename(tmp_path / f"gone{number}")
+        shutil.rmtree(tmp_path / f"gone{number}")
+    until(
+        lambda: jobs[0].told("the run's folder was removed") or jobs[0].process.poll() is not None
+    )
+    if fails:
+        os.kill(jobs[-1].pids(2 * nodes - 1)[0], signal.SIGKILL)
+    else:
+        (tmp_path / "train.py.enough").touch()
+
+    assert [job.wait() for job in jobs] == [int(fails)] * nodes
+    assert all(bool(job.told("giving up: a rank has failed")) == fails for job in jobs)
+    until(lambda: not running(path))
+
+
+def test_an_agent_that_cannot_start_again_ends_no_rank(run, tmp_path):
+    bug = f"""
+import asyncio
+from firstfault.agent.shell.host import HostAgent
+from firstfault.cli.run import session
+session.AGENT_FAILURES_S = 6.0
+plain_apply, plain_start = HostAgent.apply, HostAgent._start
+def apply(agent, step):
+    if os.path.exists("{tmp_path}/fail"):
+        asyncio.get_running_loop().call_soon(lambda: 1 / 0)
+    plain_apply(agent, step)
+HostAgent.apply = apply
+HostAgent._start = lambda agent: 1 / 0 if os.path.exists("{tmp_path}/fail") else plain_start(agent)
+"""
+    job = run(script(tmp_path, TRAINS), program=with_a_bug(bug))
+    until(lambda: job.pids(0))
+
+    (tmp_path / "fail").touch()
+    until(lambda: len(job.told("an agent failed")) > 3 or job.process.poll() is not None)
+    (tmp_path / "fail").unlink()
+    (tmp_path / "train.py.enough").touch()
+
+    assert job.wait() == 0
+    assert len(job.pids(0)) == 1
+
+
+def test_a_sites_token_is_not_sent_to_the_runs_own_coordinator(run, monkeypatch):
+    monkeypatch.setenv("FIRSTFAULT_TOKEN", "of-the-site")
+    assert run("--no-python", "true").wait() == 0
+
+
+def test_a_reader_that_stalls_holds_up_no_one_who_logs():
+    code = """
+from firstfault.cli.logfmt import log_to_stderr
+log_to_stderr()
+import structlog
+for _ in range(20_000):
+    structlog.get_logger().info("x" * 100)
+"""
+    with subprocess.Popen([sys.executable, "-c", code], stderr=subprocess.PIPE) as process:
+        try:
+            assert process.wait(PATIENCE_S) == 0
+        finally:
+            process.kill()
+        assert b"event=xxx" in process.stderr.readline()
 
 
 def test_an_agent_that_can_never_follow_a_rank_ends_the_run_and_leaves_none(run, tmp_path):

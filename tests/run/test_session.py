@@ -1,14 +1,18 @@
 """What `firstfault run` says and does for each thing that the coordinator's status can say."""
 
 import asyncio
+import socket
+from types import SimpleNamespace
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from firstfault import records
 from firstfault.cli.console import Console
+from firstfault.cli.run.meeting import Member, Outcome, Place
 from firstfault.cli.run.session import Session, Terms
-from firstfault.coordinator.api.errors import Rejected
+from firstfault.coordinator.api.errors import Rejected, Unreachable
 from firstfault.job.spec import Job
 from firstfault.report.models import Status
 from firstfault.wire.members import Location
@@ -75,6 +79,15 @@ def test_it_stays_with_a_job_that_may_go_on(follow, answer):
     assert follow(TRAINING, answer, answer, TRAINING) == (0, ["the job has finished"])
 
 
+def test_a_command_that_was_paused_in_a_read_does_not_take_the_coordinator_for_lost(monkeypatch):
+    coordinator, console = Coordinator([TRAINING, Unreachable("timed out")]), Console(frozenset())
+    clock = SimpleNamespace(monotonic=lambda: 0.0 if coordinator.answers else 60.0)
+    monkeypatch.setattr("firstfault.cli.run.session.time", clock)
+    session = Session([], coordinator, console, Terms(lasting=False, shutdown_s=0))
+    assert asyncio.run(session.run()) == 0
+    console.close()
+
+
 def test_what_needs_attention_is_said_once(follow):
     failing = replace(TRAINING, attention=("Checkpoints are failing.",))
     _, said = follow(failing, failing, TRAINING)
@@ -122,3 +135,18 @@ def test_it_learns_of_coordinators_that_its_file_does_not_list():
     assert asyncio.run(Session([], ledger, console, Terms(lasting=True, shutdown_s=0)).run()) == 0
     console.close()
     assert ledger.endpoints == [where.api_address]
+
+
+@pytest.mark.parametrize(("status", "reason"), [(0, ""), (1, "no restarts are left")])
+def test_a_node_learns_the_outcome_after_node_0_and_its_coordinator_have_gone(
+    capsys, status, reason
+):
+    ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+    ours.send(b"which node 0 leaves unread")
+    theirs.send(msgspec.json.encode(Outcome(status, reason)))
+    theirs.close()
+    console, gone = Console(frozenset()), Coordinator([Unreachable("refused")] * 99)
+    terms = Terms(lasting=False, shutdown_s=0, meeting=Member(ours, Place(1, "", "")))
+    assert asyncio.run(Session([], gone, console, terms).run()) == status
+    console.close()
+    assert reason in capsys.readouterr().err

@@ -109,8 +109,12 @@ def connect(
     endpoints: Sequence[str],
     credentials: Path | None,
     only_reads: bool = False,
+    is_private: bool = False,
 ) -> Client:
-    """Raises ValueError for a bad file, address or credential."""
+    """Raises ValueError for a bad file, address or credential.
+
+    A private cluster is one run's own, so no token in the environment can be meant for it.
+    """
     from firstfault.coordinator.api.client import Client
     from firstfault.coordinator.api.tokens import strongest_token
 
@@ -125,7 +129,8 @@ def connect(
         credentials = credentials or cluster.credentials
     if credentials is None:
         return Client(listed)
-    token = os.environ.get("FIRSTFAULT_TOKEN", "").strip() or strongest_token(credentials)
+    given = "" if is_private else os.environ.get("FIRSTFAULT_TOKEN", "").strip()
+    token = given or strongest_token(credentials)
     return Client(listed, credentials, token)
 
 

@@ -10,7 +10,7 @@ import asyncio
 import os
 import signal
 import subprocess
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import nullcontext
 from pathlib import Path
 from typing import Protocol, runtime_checkable
@@ -80,11 +80,16 @@ class Subprocesses:
         expand: Callable[[str, int], str] = _with_local_rank,
         first_port: int | None = None,
         console: Callable[[int, Path], int | None] = lambda rank, log: None,
+        role: Callable[[], Collection[int]] = tuple,
     ) -> None:
         """`first_port` is MASTER_PORT for as long as it need not change.
 
         `console` gives the socket, if any, that gets a copy of what goes to a rank's log.
+        `role` gives the places whose ranks have this host's role, unless all do.
         """
+        self._role = role
+        self.exits: dict[int, tuple[int, int | None]] = {}  # rank -> its generation, and its status
+        self._left: list[tuple[Assignment, Spawned]] = []  # by the last agent
         self._shutdown_s, self._stdin = shutdown_s, stdin
         self._expand, self._first_port, self._console = expand, first_port, console
         self.has_had_ranks = False
@@ -175,11 +180,19 @@ class Subprocesses:
                 self._signal(assignment, number or signal.SIGTERM)
 
     def close(self) -> None:
+        if self._running:
+            self._left = [(each, spawned) for each, (spawned, _) in self._running.items()]
         for assignment in list(self._running):
             self._unwatch(assignment)
         self._untold.clear()
         while self._kills:
             self._kills.popitem()[1].cancel()
+
+    def watch_alone(self) -> None:
+        """Follows the ranks that the last agent left, until `close` makes way for the next."""
+        for assignment, spawned in self._left:
+            if assignment.generation > self.exits.get(assignment.rank, (-1, None))[0]:
+                self._watch(assignment, spawned, lambda _: None)
 
     def _signal(self, assignment: Assignment, number: int) -> None:
         if assignment not in self._running:
@@ -198,7 +211,9 @@ class Subprocesses:
         self._untold.append((assignment, rank, on_exit))
         while self._untold and not (self._shutting_down and self._running):
             assignment, rank, on_exit = self._untold.pop()
-            on_exit(-signal.SIGTERM if self._shutting_down else exit_status(assignment, rank))
+            status = -signal.SIGTERM if self._shutting_down else exit_status(assignment, rank)
+            self.exits[assignment.rank] = assignment.generation, status
+            on_exit(status)
             if assignment not in self._running:  # or the next rank has been started in it already
                 self._pids.pop(assignment, None)
 
@@ -252,6 +267,11 @@ class Subprocesses:
         holders = (view.holder(job, place) for place in range(len(job.hosts)))
         cap = job.policy.max_restarts
         restarts = assignment.generation - view.first_epoch - view.false_starts
+        alike = sorted(self._role())
+        role_rank, role_size = assignment.rank, job.ranks
+        if (place := assignment.rank // job.ranks_per_host) in alike:
+            role_rank = alike.index(place) * job.ranks_per_host + assignment.local_rank
+            role_size = len(alike) * job.ranks_per_host
         variables = {
             "RANK": assignment.rank,
             "LOCAL_RANK": assignment.local_rank,
@@ -259,8 +279,8 @@ class Subprocesses:
             "LOCAL_WORLD_SIZE": min(job.ranks_per_host, job.ranks - first),
             "GROUP_RANK": assignment.rank // job.ranks_per_host,
             "GROUP_WORLD_SIZE": len(job.hosts),
-            "ROLE_RANK": assignment.rank,
-            "ROLE_WORLD_SIZE": job.ranks,
+            "ROLE_RANK": role_rank,
+            "ROLE_WORLD_SIZE": role_size,
             "ROLE_NAME": given.get("ROLE_NAME", "default"),
             "MASTER_ADDR": probe_address(self._config, next(filter(None, holders))).host,
             "MASTER_PORT": port,

@@ -165,6 +165,7 @@ def _launch(
     launcher = partial(
         Subprocesses, config, command, environment, terms.shutdown_s,
         stdin=None, expand=substitute, first_port=port, console=console.copy_for,
+        role=terms.meeting.alike if terms.meeting else tuple,
     )  # fmt: skip
     is_alone = not options.config and (flags.nnodes or 1) == 1
     stand_in = None if is_alone else path
@@ -172,7 +173,8 @@ def _launch(
         LocalHost(config, host, _paths(config, host, options), launcher(), console, stand_in)
         for host in hosts
     ]
-    status = uvloop.run(Session(played, connect(path, (), None), console, terms).run())
+    client = connect(path, (), None, is_private=not options.config)
+    status = uvloop.run(Session(played, client, console, terms).run())
     if scratch:
         status, words = rehearsal.conclusion(scratch, status)
         console.say(words)
@@ -247,9 +249,9 @@ def _own_cluster(
     data = _tables(flags, options, max(nodes, options.local_hosts))
     validate(data, Config, "the job that these flags describe")
     hosts, spares = data["job"]["hosts"], data["job"]["spares"]
-    terms, meeting = replace(terms, lasting=False), None
+    terms, meeting = replace(terms, lasting=False, elastic=options.elastic), None
     if nodes > 1 and port:
-        invitation = Invitation(port, flags.rdzv_id, nodes, _shape(flags, options))
+        invitation = Invitation(port, flags.rdzv_id, nodes, _shape(flags, options), flags.role)
         meeting = stack.enter_context(closing(meet(invitation, node, flags.rdzv_conf, console.say)))
         terms = replace(terms, join_s=flags.rdzv_conf, meeting=meeting)
         port = None if flags.rdzv_endpoint else port  # jobs may share an endpoint

@@ -1,6 +1,7 @@
 """One of the hosts that `firstfault run` plays: an agent, and the ranks that it starts."""
 
 import asyncio
+import shutil
 from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
@@ -30,14 +31,11 @@ class LocalHost:
         self._screen = screen
         self._new_agent = partial(HostAgent, config, host, paths, launcher)
         self._agent: HostAgent | None = None
-
-    @property
-    def has_started(self) -> bool:
-        return self._agent is not None
+        self.has_started = False  # its first agent
 
     @property
     def idle(self) -> bool:
-        return self._agent is None or self._agent.idle
+        return self._agent.idle if self._agent else not self.launcher.running
 
     @property
     def has_lost_its_ledger(self) -> bool:
@@ -47,9 +45,13 @@ class LocalHost:
         """A later agent adopts the ranks of the one before, as it would under systemd."""
         self.close()
         await asyncio.sleep(0)  # its sockets close in the loop's next turn
-        agent = self._new_agent(seams=Seams(screen=self._screen, one_job_from=first_slot))
-        await agent.start()
-        self._agent = agent
+        try:
+            agent = self._new_agent(seams=Seams(screen=self._screen, one_job_from=first_slot))
+            await agent.start()
+        except Exception:
+            self.launcher.watch_alone()
+            raise
+        self._agent, self.has_started = agent, True
         if path := self._stand_in_config:
             posted = stand_in.during_stalls(path, self.name, self.paths, agent.probe_descriptor)
             with suppress(OSError):  # as on a full disk. The ranks need none
@@ -69,3 +71,7 @@ class LocalHost:
         if self._agent:
             agent, self._agent = self._agent, None
             agent.close(for_good)
+        elif self.has_started:
+            self.launcher.close()
+            if for_good:
+                shutil.rmtree(self.paths.run, ignore_errors=True)

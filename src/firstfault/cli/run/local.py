@@ -6,6 +6,7 @@ It has ports and credentials of its own, which node 0 tells the other commands o
 import atexit
 import ctypes
 import itertools
+import os
 import random
 import signal
 import socket
@@ -63,6 +64,11 @@ class Coordinator:
         self._config_path, self._log_path = config_path, log_path
         self.start()
 
+    @property
+    def has_lost_its_folder(self) -> bool:
+        """Its ledger and credentials were there, so no new one could take up the job."""
+        return not os.path.exists(self._config_path)
+
     def start(self) -> None:
         prctl = ctypes.CDLL(None).prctl
         command = [sys.executable, "-P", "-m", "firstfault", "coordinator", "--config"]
@@ -82,7 +88,10 @@ class Coordinator:
             return ""
         if status < 0:
             return f"the coordinator was ended by signal {-status}"
-        last = self._log_path.read_text("utf-8", "replace").strip().rpartition("\n")[2]
+        try:
+            last = self._log_path.read_text("utf-8", "replace").strip().rpartition("\n")[2]
+        except OSError as error:
+            last = f"its log cannot be read ({error.strerror})"
         return f"the coordinator has ended: {last}"
 
     def close(self) -> None:

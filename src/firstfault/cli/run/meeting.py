@@ -3,12 +3,12 @@
 Node 0 makes a cluster for this run alone, with its own ports and credentials, and listens under the
 job's port and id. It gives each place to one command, whose connection stays open while it lives.
 So no agent reaches another run's coordinator. A command that finds no place waits for the next job.
+Over those connections, node 0 tells every other how the job has ended.
 """
 
 import asyncio
 import hashlib
 import os
-import select
 import socket
 import struct
 import time
@@ -16,19 +16,43 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 RETRY_S = 0.2
 MAX_MESSAGE_BYTES = 1 << 17
-_IDLE, _BUSY, _OVER = b"idle", b"busy", b"over"
+
+# A node's ranks: none runs, some do, all have exited 0, or one has failed and is not replaced yet.
+Ranks = Literal["idle", "busy", "done", "failed"]
 
 
 class _Request(Struct):
     node: int | None  # None takes any
     shape: dict[str, Any]
+    role: str
+
+
+class Outcome(Struct, tag=True):
+    status: int  # that every command exits with
+    reason: str = ""  # for giving up
+
+
+class Signalled(Struct, tag=True):
+    number: int
+
+
+class _Roles(Struct, tag=True):
+    alike: list[int]  # the nodes that have the receiver's role
+
+
+class _Report(Struct, tag=True):
+    data: str = ""  # where its agent keeps its state
+    ranks: Ranks = "idle"
+    is_busy: bool = False
+    is_over: bool = False  # so that the node's next command is not taken for this one, come back
 
 
 class Place(Struct, tag=True):
@@ -49,6 +73,7 @@ class Invitation:
     job_id: str | None
     nodes: int
     shape: dict[str, Any]  # by flag
+    role: str = "default"
 
     @property
     def address(self) -> str:
@@ -62,27 +87,45 @@ class Head:
     def __init__(self, listener: socket.socket, invitation: Invitation) -> None:
         self._listener, self._invitation = listener, invitation
         self._nodes: dict[socket.socket, int] = {}  # 0 until it has a place
-        self._busy: set[int] = set()
-        self._data: dict[int, str] = {}
+        self._reports: dict[int, _Report] = {}
+        self._roles = {0: invitation.role}
         self._was_full = self._is_over = False
 
     def open(self, config: Path, takes_back: bool) -> None:
         """With `takes_back`, a node whose command has gone may be started again."""
         self._config, self._takes_back = config, takes_back
 
-    def start(self) -> None:
+    def start(self, on_signal: Callable[[int], None]) -> None:
+        self._on_signal = on_signal
         asyncio.get_running_loop().add_reader(self._listener, self._accept)
+
+    def alike(self, node: int = 0) -> list[int]:
+        """The nodes that have this one's role."""
+        return [each for each, role in self._roles.items() if role == self._roles[node]]
+
+    @property
+    def ranks(self) -> set[Ranks]:
+        """Of all nodes. Nothing is known of one whose command has gone."""
+        free, nodes = self._free, range(self._invitation.nodes)
+        return {"idle" if n in free else self._reports.get(n, _Report()).ranks for n in nodes}
 
     @property
     def stranded_by(self) -> list[int]:
         """The nodes whose commands have gone, once no other has a rank."""
-        return self._free if self._was_full and not self._busy else []
+        return self._free if self._was_full and not self.is_busy else []
 
-    def report(self, idle: bool) -> None:
-        (self._busy.discard if idle else self._busy.add)(0)
+    @property
+    def is_alone(self) -> bool:
+        return not any(self._nodes.values())
 
-    def end(self) -> None:
+    def report(self, ranks: Ranks, is_busy: bool) -> None:
+        self._reports[0] = _Report(ranks=ranks, is_busy=is_busy)
+
+    def end(self, how: Outcome | Signalled) -> None:
         self._is_over = True
+        for connection, node in self._nodes.items():
+            if node:
+                _send(connection, how)
 
     def close(self) -> None:
         for connection in (self._listener, *self._nodes):
@@ -91,6 +134,11 @@ class Head:
     @property
     def _free(self) -> list[int]:
         return sorted(set(range(1, self._invitation.nodes)).difference(self._nodes.values()))
+
+    @property
+    def is_busy(self) -> bool:
+        free = self._free
+        return any(each.is_busy for node, each in self._reports.items() if node not in free)
 
     def _accept(self) -> None:
         with suppress(OSError):
@@ -104,18 +152,29 @@ class Head:
             message = connection.recv(MAX_MESSAGE_BYTES)
             if message and _is_own(connection):
                 if node := self._nodes[connection]:
-                    if message.startswith(b"/"):
-                        self._data[node] = os.fsdecode(message)
-                    self._is_over |= message == _OVER and self._was_full
-                    (self._busy.add if message == _BUSY else self._busy.discard)(node)
+                    self._take(node, msgspec.json.decode(message, type=_Report | Signalled))
                 else:
                     request = msgspec.json.decode(message, type=_Request)
-                    connection.send(msgspec.json.encode(self._answer(connection, request)))
+                    _send(connection, self._answer(connection, request))
+                    if self._nodes[connection] and not self._free:
+                        self._tell_roles()
                 return
         asyncio.get_running_loop().remove_reader(connection.fileno())
-        if node := self._nodes.pop(connection):
-            self._busy.discard(node)
+        del self._nodes[connection]
         connection.close()
+
+    def _take(self, node: int, message: _Report | Signalled) -> None:
+        if isinstance(message, _Report):
+            self._reports[node] = message
+            self._is_over |= message.is_over and self._was_full
+        elif self._was_full:
+            self._on_signal(message.number)
+
+    def _tell_roles(self) -> None:
+        """No rank starts before the last node has its place."""
+        for connection, node in self._nodes.items():
+            if node:
+                _send(connection, _Roles(self.alike(node)))
 
     def _answer(self, connection: socket.socket, request: _Request) -> Place | _Refusal:
         free = [node for node in self._free if request.node in (None, node)]
@@ -124,9 +183,11 @@ class Head:
         for flag, value in self._invitation.shape.items():
             if (given := request.shape.get(flag)) != value:
                 return _Refusal(f"{flag} is {given} here, but {value} on the job's node 0")
-        self._nodes[connection] = free[0]
+        self._nodes[connection], self._roles[free[0]] = free[0], request.role
         self._was_full |= not self._free
-        return Place(free[0], str(self._config), self._data.get(free[0], ""))
+        data = self._reports.get(free[0], _Report()).data
+        self._reports[free[0]] = _Report(data)
+        return Place(free[0], str(self._config), data)
 
 
 class Member:
@@ -134,38 +195,73 @@ class Member:
 
     def __init__(self, connection: socket.socket, place: Place) -> None:
         self._connection, self.place = connection, place
-        self._said, self._is_idle = _IDLE, True
+        self._said, self._is_idle = _Report(), True
+        self._alike: list[int] = []
+        self._is_cut_off = False
+        self.outcome: Outcome | None = None
 
     def open(self, data: Path) -> None:
         """Says where its agent keeps its state, for a command that takes this one's place."""
-        self._say(os.fsencode(data.absolute()))
+        self._say(data=str(data.absolute()))
 
-    def start(self) -> None:
+    def start(self, on_signal: Callable[[int], None]) -> None:
+        self._on_signal = on_signal
         self._connection.setblocking(False)
+        asyncio.get_running_loop().add_reader(self._connection.fileno(), self._hear)
+
+    def alike(self) -> list[int]:
+        """The nodes that have this one's role."""
+        self._hear()
+        return self._alike
 
     @property
     def stranded_by(self) -> list[int]:
-        """Node 0, if its command has gone and this one has no rank. It sends nothing more."""
-        gone = select.poll()
-        gone.register(self._connection, select.POLLIN)
-        return [0] if self._is_idle and gone.poll(0) else []
+        """Node 0, if its command has gone and this one has no rank."""
+        return [0] if self._is_idle and self._is_cut_off else []
 
-    def report(self, idle: bool) -> None:
-        self._is_idle = idle
-        self._say(_IDLE if idle else _BUSY)
+    def report(self, ranks: Ranks, is_busy: bool) -> None:
+        self._is_idle = not is_busy
+        self._say(ranks=ranks, is_busy=is_busy)
 
-    def end(self) -> None:
-        """So that this node's next command is not taken for this one, come back."""
-        self._say(_OVER)
+    def end(self, how: Outcome | Signalled) -> None:
+        if isinstance(how, Signalled):
+            _send(self._connection, how)
+        self._say(is_over=True)
 
     def close(self) -> None:
         self._connection.close()
 
-    def _say(self, word: bytes) -> None:
-        if word != self._said:
-            with suppress(OSError):
-                self._connection.send(word)
-                self._said = word
+    def _say(self, **news: Any) -> None:
+        report = replace(self._said, **news)
+        if report != self._said and _send(self._connection, report):
+            self._said = report
+
+    def _hear(self) -> None:
+        loop = asyncio.get_running_loop()
+        while not self._is_cut_off:
+            try:
+                data = self._connection.recv(MAX_MESSAGE_BYTES)
+            except BlockingIOError:
+                return
+            except ConnectionResetError:
+                continue  # what node 0 said before it closed can still be read
+            if not data:
+                self._is_cut_off = True
+                loop.remove_reader(self._connection.fileno())
+                return
+            match msgspec.json.decode(data, type=Outcome | Signalled | _Roles):
+                case Outcome() as outcome:
+                    self.outcome = outcome
+                case Signalled(number):
+                    loop.call_soon(self._on_signal, number)
+                case _Roles(alike):
+                    self._alike = alike
+
+
+def _send(connection: socket.socket, message: Struct) -> bool:
+    with suppress(OSError):
+        return bool(connection.send(msgspec.json.encode(message)))
+    return False
 
 
 def meet(
@@ -210,7 +306,7 @@ def _ask(invitation: Invitation, node: int | None, timeout_s: float) -> Member |
         connection.settimeout(min(timeout_s, 86_400))
         connection.connect(invitation.address)
         if _is_own(connection):
-            connection.send(msgspec.json.encode(_Request(node, invitation.shape)))
+            connection.send(msgspec.json.encode(_Request(node, invitation.shape, invitation.role)))
             answer = msgspec.json.decode(connection.recv(MAX_MESSAGE_BYTES), type=Place | _Refusal)
     if isinstance(answer, Place):
         return Member(connection, answer)

@@ -31,7 +31,8 @@ MAX_OPEN_LOGS = 32  # of an adopted rank, whose log is rotated while the reader 
 MAX_LIVES = 4  # of a rank, whose children may still be printing
 
 # What the library tells the agent through the log.
-_OWN_LINES = re.compile(rf"\n{EPOCH_PREFIX}[0-9]+\n|{METRIC_PREFIX}.*\n".encode())
+_METRIC = rf"{METRIC_PREFIX}step=[0-9]+(?: \w+=[0-9.]+)*\n"
+_OWN_LINES = re.compile(rf"\n{EPOCH_PREFIX}[0-9]+\n|{_METRIC}".encode())
 _CONTROL = re.compile("[\0-\x08\x0b\x0c\x0e-\x1f\x7f-\x9f\u202a-\u202e\u2066-\u2069]")
 
 

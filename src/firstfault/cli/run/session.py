@@ -1,9 +1,9 @@
 """Runs this machine's agents until the job ends, and tells what the ledger records meanwhile.
 
 Unlike `firstfault agent`, it takes its ranks with it: a signal is passed on to them, and none
-is left when it returns. It never judges that a job is stuck. It gives up when the
-coordinator says that the job is held, or when it has no ranks left and no coordinator. If its own
-agents or coordinator fail, it starts them again, and the ranks train on meanwhile.
+is left when it returns. It never judges that a job is stuck, and gives up when the coordinator says
+that the job is held. If its own agents or coordinator fail, it starts them again, and the ranks
+train on meanwhile. If they cannot be started, the ranks' exits alone say how the job has ended.
 """
 
 import asyncio
@@ -18,7 +18,7 @@ from typing import Any, Protocol
 
 from firstfault.cli.run.host import LocalHost
 from firstfault.cli.run.local import Coordinator
-from firstfault.cli.run.meeting import Head, Member
+from firstfault.cli.run.meeting import Head, Member, Outcome, Ranks, Signalled
 from firstfault.cli.run.torchrun import DEFAULT_JOIN_S
 from firstfault.coordinator.api.client import Client
 from firstfault.coordinator.api.errors import Rejected, Unreachable
@@ -40,11 +40,12 @@ SPARE_PATIENCE_S = 5.0  # a spare may be a moment from ready
 KILL_WAIT_S = 10.0
 RETURN_WAIT_S = 20.0  # for a coordinator that is starting again, on a busy machine
 REVIVE_GAP_S = 5.0  # so that a coordinator that cannot start does not take a core from the job
-LINGER_S = 2.0  # so that the other commands of this run, or `firstfault stop`, read its end too
+LINGER_S = 2.0  # so that other nodes can print the last records, and `firstfault stop` sees the end
 STRANDED_S = 10.0  # for a verdict, once a node's command has gone and no other has a rank
-MAX_AGENT_FAILURES = 3  # within this time; then a new agent will do no better
+MAX_AGENT_FAILURES = 3  # within this time; then it is started again only now and then
 AGENT_FAILURES_S = 60.0
 REPORT_WAIT_S = 2.0  # for the agents' last evidence to be acknowledged
+_LOST_FOLDER = "the run's folder was removed"
 
 # A run that ends when its job is held leaves nothing to resume, so this clause is left out.
 _ADVICE_TO_RESUME = re.compile(r"[;.] [^;.]*`firstfault resume`[^;.]*")
@@ -59,6 +60,7 @@ class Console(Protocol):
 class Terms:
     lasting: bool  # the cluster outlives this run, and has an operator to end a hold
     shutdown_s: float
+    elastic: bool = False  # the job can train on without a node
     join_s: float = DEFAULT_JOIN_S  # for the run's own coordinator, and for its other nodes
     signals: Sequence[int] = ()  # that are passed on to the ranks as they are
     coordinator: Coordinator | None = None  # if this command runs it
@@ -73,12 +75,14 @@ class Session:
         self._state = JobState()
         self._status: Status | None = None
         self._signal = 0
+        self._is_relayed = False  # that signal came from another node, and has yet to come here
+        self._is_unwatched = False
         self._heard = False
         self._caught_up = not terms.lasting  # a lasting cluster's ledger has earlier jobs in it
         self._took_part = not terms.lasting
         self._began_at_s = self._answered_at_s = time.monotonic()
         self._status_at_s = self._revived_at_s = -inf
-        self._held_at_s = self._stranded_at_s = inf
+        self._held_at_s = self._stranded_at_s = self._missed_at_s = inf
         self._agent_error: BaseException | None = None
         self._agents_failed_at_s: list[float] = []
 
@@ -93,26 +97,41 @@ class Session:
         meeting = self._terms.meeting
         try:
             if meeting:
-                meeting.start()
-            status = await self._follow()
-            if meeting and (isinstance(meeting, Head) or not self._signal):
-                meeting.end()
+                meeting.start(self._on_relayed)
+            outcome = await self._follow()
+            if meeting and not self._signal:
+                meeting.end(outcome)
             self._shut_down()
-            if self._terms.coordinator and (meeting or self._state.ended == "stopped"):
-                await asyncio.sleep(LINGER_S)
-            return status
+            await self._linger()
+            return outcome.status
         finally:
             await self._clear()
 
+    async def _linger(self) -> None:
+        until_s, meeting = time.monotonic() + LINGER_S, self._terms.meeting
+        while self._terms.coordinator and time.monotonic() < until_s:
+            has_readers = isinstance(meeting, Head) and not meeting.is_alone
+            if not (has_readers or self._state.ended == "stopped"):
+                return
+            await asyncio.sleep(0.02)
+
     def _interrupt(self, number: int) -> None:
         """Schedulers repeat signals while ranks save, so only a second Ctrl-C cuts that short."""
-        if self._signal == number == signal.SIGINT:
-            self._shut_down(signal.SIGKILL)
-        elif self._signal or number not in self._terms.signals:
-            self._shut_down(signal.SIGTERM)
-        else:
-            self._shut_down(number)
-        self._signal = self._signal or number
+        was_relayed, self._is_relayed = self._is_relayed, False
+        if not self._signal:
+            self._signal, meeting = number, self._terms.meeting
+            # Node 0 takes the coordinator with it, and an unchanged script needs every node.
+            if meeting and (isinstance(meeting, Head) or not self._terms.elastic):
+                meeting.end(Signalled(number))
+            self._shut_down(number if number in self._terms.signals else signal.SIGTERM)
+        elif not (was_relayed and number == self._signal):
+            is_second_ctrl_c = self._signal == number == signal.SIGINT
+            self._shut_down(signal.SIGKILL if is_second_ctrl_c else signal.SIGTERM)
+
+    def _on_relayed(self, number: int) -> None:
+        if not self._signal:
+            self._interrupt(number)
+            self._is_relayed = True
 
     def _shut_down(self, number: int | None = None) -> None:
         for host in self._hosts:
@@ -124,21 +143,51 @@ class Session:
         if error and not one_connections:
             self._agent_error = self._agent_error or error
 
-    async def _follow(self) -> int:
+    async def _follow(self) -> Outcome:
+        meeting = self._terms.meeting
         while not self._signal:
+            told = meeting.outcome if isinstance(meeting, Member) else None
             await self._start_hosts()
             answered = await self._read()
             if self._signal:
                 break
             if self._took_part and self._state.ended:
-                return self._exit_status()
-            reason = self._why_held() if answered else self._mend_coordinator()
-            if reason := reason or self._why_stranded() or await self._mend_agents():
-                self._console.say(f"giving up: {reason}")
-                return FAILED
+                return Outcome(self._exit_status())
+            if meeting:
+                meeting.report(self._ranks, is_busy=self._has_ranks)
+            if outcome := told or await self._own_outcome(answered):
+                reason = outcome.reason or "node 0 says that the job has failed"
+                self._console.say(f"giving up: {reason}" if outcome.status else "the job has ended")
+                return outcome
         await self._until_idle()
         await self._read()
-        return 128 + self._signal
+        if self._is_relayed:
+            self._console.say(f"another node's command got {signal.Signals(self._signal).name}")
+        return Outcome(128 + self._signal)
+
+    async def _own_outcome(self, answered: bool) -> Outcome | None:
+        """How the job ends, if the ledger will never say."""
+        if not answered and (outcome := self._mend_coordinator()):
+            return outcome
+        reason = self._why_held() if answered else ""
+        if reason := reason or self._why_stranded():
+            return Outcome(FAILED, reason)
+        return await self._mend_agents()
+
+    @property
+    def _ranks(self) -> Ranks:
+        view, topology = self._state.view, self._state.topology
+        statuses = {
+            status
+            for host in self._hosts
+            for rank, (generation, status) in host.launcher.exits.items()
+            if generation >= view.generation(topology.replica(rank))
+        }
+        if statuses - {0}:
+            return "failed"
+        if self._has_ranks:
+            return "busy"
+        return "done" if statuses else "idle"
 
     async def _start_hosts(self) -> None:
         """Not sooner, or a short job could come and go among the earlier ones, unnoticed."""
@@ -161,6 +210,9 @@ class Session:
         return 0 if self._state.ended in SUCCESSES else FAILED
 
     async def _read(self) -> bool:
+        if self._is_unwatched:
+            await asyncio.sleep(POLL_S)
+            return False
         try:
             wait_s = POLL_S if self._caught_up else 0.0
             self._tell(await asyncio.to_thread(self._client.entries, self._state.slot, wait_s))
@@ -172,9 +224,10 @@ class Session:
             # A wrong token shows at the start. One that is withdrawn later must not end the job.
             if isinstance(error, Rejected) and not self._heard:
                 raise
+            self._missed_at_s = min(self._missed_at_s, time.monotonic())
             await asyncio.sleep(POLL_S)
             return False
-        self._answered_at_s = time.monotonic()
+        self._answered_at_s, self._missed_at_s = time.monotonic(), inf
         return True
 
     def _tell(self, entries: Sequence[Entry]) -> None:
@@ -227,49 +280,71 @@ class Session:
             return "the coordinators have another ledger now, which knows nothing of this command"
         if (meeting := self._terms.meeting) is None:
             return ""
-        meeting.report(idle=all(host.idle for host in self._hosts))
         now_s, gone = time.monotonic(), meeting.stranded_by
         self._stranded_at_s = min(self._stranded_at_s, now_s) if gone else inf
         if now_s - self._stranded_at_s < STRANDED_S:
             return ""
         return f"the command of node {gone[0]} has gone, and how the job's ranks ended is not known"
 
-    def _mend_coordinator(self) -> str:
-        """Returns the reason to give up, if there is one."""
-        if self._terms.lasting:
-            return ""
-        now_s, own = time.monotonic(), self._terms.coordinator
-        trouble = own.trouble() if own else ""
+    def _mend_coordinator(self) -> Outcome | None:
+        """A healthy job trains on without one. Other nodes leave the outcome to node 0."""
+        if not (own := self._terms.coordinator):
+            return None
+        now_s, trouble, meeting = time.monotonic(), own.trouble(), self._terms.meeting
+        ranks = meeting.ranks if isinstance(meeting, Head) else {self._ranks}
+        if own.has_lost_its_folder and not self._is_unwatched:
+            self._is_unwatched = True
+            self._console.say(f"{_LOST_FOLDER}, so the job goes on with no verdicts or restarts")
+        if self._is_unwatched and "failed" in ranks:
+            return Outcome(FAILED, f"a rank has failed, and {_LOST_FOLDER}")
         patience_s = RETURN_WAIT_S if self._heard else 0.0 if trouble else self._terms.join_s
-        # A healthy job trains on without a coordinator, so only an idle host stops waiting.
-        if now_s - self._answered_at_s > patience_s and all(host.idle for host in self._hosts):
-            return trouble or "the coordinator, which node 0 runs, does not answer"
-        if own and trouble and now_s - self._revived_at_s >= REVIVE_GAP_S:
+        is_given_up = self._is_unwatched or now_s - self._missed_at_s > patience_s
+        if is_given_up and ranks == {"done"}:
+            return Outcome(0)
+        is_busy = meeting.is_busy if isinstance(meeting, Head) else self._has_ranks
+        if is_given_up and not is_busy:
+            return Outcome(FAILED, trouble or "the coordinator, which node 0 runs, does not answer")
+        if trouble and not self._is_unwatched and now_s - self._revived_at_s >= REVIVE_GAP_S:
             self._console.say(f"{trouble}; starting it again")
             self._revived_at_s = now_s
-            own.start()
-        return ""
+            try:
+                own.start()
+            except OSError as error:
+                self._console.say(f"the coordinator cannot be started: {error}")
+        return None
 
-    async def _mend_agents(self) -> str:
-        """An error may have left an effect undone. Returns the reason to give up, if any."""
-        error, self._agent_error = self._agent_error, None
-        if error is None or self._signal:
-            return ""
+    @property
+    def _has_ranks(self) -> bool:
+        return any(host.launcher.running for host in self._hosts)
+
+    async def _mend_agents(self) -> Outcome | None:
+        """An error may have left an effect undone. It gives up only once no sound rank is left."""
+        if (error := self._agent_error) is None or self._signal:
+            return None
         now_s, cause = time.monotonic(), traceback.format_exception_only(error)[-1].strip()
         recent = [at_s for at_s in self._agents_failed_at_s if now_s - at_s < AGENT_FAILURES_S]
-        self._agents_failed_at_s = [*recent, now_s]
-        if len(self._agents_failed_at_s) >= MAX_AGENT_FAILURES:
-            for line in "".join(traceback.format_exception(error)).splitlines():
-                self._console.say(line)
-            return f"the agent keeps failing: {cause}"
+        if len(recent) + 1 >= MAX_AGENT_FAILURES:
+            is_alone = not (self._terms.lasting or self._terms.meeting)
+            if self._ranks == "done" and is_alone:
+                return Outcome(0)
+            if not (self._has_ranks or self._ranks == "done"):
+                for line in "".join(traceback.format_exception(error)).splitlines():
+                    self._console.say(line)
+                return Outcome(FAILED, f"the agent keeps failing: {cause}")
+            if now_s - recent[-1] < AGENT_FAILURES_S / MAX_AGENT_FAILURES:
+                return None
+        self._agents_failed_at_s, self._agent_error = [*recent, now_s], None
         self._console.say(f"an agent failed ({cause}); starting it again")
         for host in self._hosts:
-            await host.start(self._first_slot)
-        return ""
+            try:
+                await host.start(self._first_slot)
+            except Exception as failure:
+                self._agent_error = failure
+        return None
 
     async def _until_idle(self) -> None:
         deadline_s = time.monotonic() + self._terms.shutdown_s + KILL_WAIT_S
-        while time.monotonic() < deadline_s and any(h.launcher.running for h in self._hosts):
+        while time.monotonic() < deadline_s and self._has_ranks:
             await asyncio.sleep(0.02)
 
     async def _clear(self) -> None:
