@@ -11,7 +11,7 @@ from firstfault.job.spec import Job
 from firstfault.job.view import Checkpoint
 from firstfault.wire.members import Location, Members
 
-FORMAT = 5
+FORMAT = 6
 OLDEST_FORMAT = 1  # firstfault.recovery.upgrade brings it up to date
 
 Escalation = Literal[
@@ -38,6 +38,7 @@ class Aside(Struct, frozen=True):
     incident: int | None = None
     returns: bool = False  # to the pool by itself, once it is sound; otherwise it needs a release
     counts: bool = False  # if it returns, a second origin while it is on probation quarantines it
+    in_doubt: bool = False  # its quarantine rests on an ambiguous verdict, so it is not drained
 
 
 class Closing(Struct, frozen=True):
@@ -159,12 +160,19 @@ class SetAside(_Record, frozen=True):
     echoes_to_ns: int = 0  # those that they stamped up to then
 
 
+class Suspect(_Record, frozen=True):
+    """These origins are tested before their verdict's plan, which lacks the hosts to be made."""
+
+    incident: int
+    aside: dict[str, Aside]
+
+
 class QueueDiagnosis(_Record, frozen=True):
     """These hosts are to be tested though no verdict names them, as for an operator's burn-in."""
 
     hosts: tuple[str, ...]
     reason: str = ""
-    fenced: bool = False  # they get no place until they have passed
+    fenced: bool = False  # they run no ranks until they have passed
 
 
 class Diagnose(_Record, frozen=True):
@@ -175,11 +183,19 @@ class Diagnose(_Record, frozen=True):
     incarnations: dict[str, int] = {}  # of all their agents. One that restarts has dropped out
 
 
-class Diagnosed(_Record, frozen=True):
-    """How a diagnosis ended. A host that failed is broken, and one that passed is on probation."""
+class Exchanged(_Record, frozen=True):
+    """Only the site's command is left of a diagnosis, and it is taking long. Partners are free."""
 
     number: int
-    conclusions: dict[str, Conclusion]  # for each of its hosts
+    results: dict[str, tuple[TestResult, ...]]  # by the host that ran them
+    gone: dict[str, str] = {}  # the members that had dropped out, and why
+
+
+class Diagnosed(_Record, frozen=True):
+    """How a diagnosis ended for some of its hosts. One that failed is broken."""
+
+    number: int
+    conclusions: dict[str, Conclusion]
     results: dict[str, tuple[TestResult, ...]] = {}  # by the host that ran them
     aside: dict[str, Aside] = {}  # of those that failed
     paths: tuple[tuple[str, str], ...] = ()  # pairs that reach other hosts, and not each other
@@ -316,6 +332,7 @@ class StopJob(_Record, frozen=True):
     """An operator's request, which is recorded as a Stop, an End or a Note."""
 
     now: bool = False  # with no new checkpoint
+    failure: str = ""  # why it is given up, if it is to end as failed
 
 
 class FullRestart(_Record, frozen=True):
@@ -328,7 +345,7 @@ Record = (
     Begin | Ruling | Replan | Dismiss | SitOut | Regroup | Admit | Healed | Checkpointed
     | AddSpares | Release | Pause | Resume | Stop | End | Note | Evict | Close | Return
     | SetAside | Rescue | FollowUp | Coordinators | RemoveSpares
-    | QueueDiagnosis | Diagnose | Diagnosed | Finished | ClockSet
+    | QueueDiagnosis | Diagnose | Diagnosed | Finished | ClockSet | Suspect | Exchanged
 )  # fmt: skip
 Request = (
     Begin | AddSpares | Release | Pause | Resume | StopJob | Note | Evict | FullRestart | FollowUp

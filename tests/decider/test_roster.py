@@ -5,9 +5,11 @@ import pytest
 from firstfault.evidence.positions import Probe
 from firstfault.job.spec import Timing
 from firstfault.observe.roster import RECONNECT_S, Roster
+from firstfault.recovery.state import JobState
 from firstfault.wire.messages import Heartbeat, Unheard
 
 BEAT = Heartbeat(1, 1, 1, 0, (), True)
+STATE = JobState()
 
 
 def roster_that_lost_h1(coordinators=1, until_s=10):
@@ -76,11 +78,11 @@ def test_a_spare_that_reconnects_in_time_was_not_away(from_s):
     roster = roster_that_heard_h0_until(now_s, from_s=from_s)
     roster.hear("s0", BEAT, 0, now_s)
     assert roster.has_heard_enough(["h0", "s0"], now_s)
-    assert roster.is_ready_spare("s0", "", now_s)
+    assert roster.is_ready_spare("s0", STATE, STATE.job, now_s)
 
 
 def test_a_spare_that_took_longer_than_a_reconnection_was_away():
     now_s = 3 * RECONNECT_S
     roster = roster_that_heard_h0_until(now_s)
     roster.hear("s0", BEAT, 0, now_s)
-    assert not roster.is_ready_spare("s0", "", now_s)
+    assert not roster.is_ready_spare("s0", STATE, STATE.job, now_s)

@@ -4,6 +4,7 @@ import asyncio
 import socket
 import subprocess
 import sys
+from functools import partial
 
 import numpy
 import psutil
@@ -23,11 +24,16 @@ def processes(host="a", port=0, **table):
     return runner.TestProcesses(AgentTable(**table), host, lambda _: at, lambda: at)
 
 
+def finish(future, result):
+    if result.outcome not in job.UNFINISHED:
+        future.set_result(result)
+
+
 def results(*pairs):
     async def gather():
         futures = [asyncio.get_running_loop().create_future() for _ in pairs]
         for (tests, test), future in zip(pairs, futures, strict=True):
-            tests.start(test, future.set_result)
+            tests.start(test, partial(finish, future))
         return [(each.outcome, each.detail) for each in await asyncio.gather(*futures)]
 
     return uvloop.run(gather())
@@ -71,10 +77,17 @@ def test_two_hosts_use_the_best_transport_that_both_have(has_torch, without_torc
         assert (outcome, detail.startswith("over TCP")) == ("passed", not has_torch)
 
 
-def test_an_exchange_with_nobody_fails(monkeypatch):
-    monkeypatch.setattr(program, "MEET_S", 0.1)
-    request = {"kind": "peer", "id": "t", "listens": True, "host": "127.0.0.1", "port": 0}
-    assert program.run(request, lambda: None)[0] == "failed"
+@pytest.mark.parametrize(
+    ("said", "peer_is_ready", "outcome"),
+    [("waiting", True, "failed"), ("waiting", False, "waiting"), ("met", True, "met")],
+)
+def test_an_exchange_with_nobody_fails_once_both_ends_have_loaded(said, peer_is_ready, outcome):
+    tester, test = core.Tester([]), job.Test("t", "peer", "b")
+    tester.ask(test, True, 0.0)
+    tester.on_result(job.TestResult(test, said), True, 0.0)
+    for at_s in range(22):
+        tester.ask(job.Test("t", "peer", "b", peer_is_ready=peer_is_ready), True, at_s)
+    assert [each.outcome for each in tester.results] == [outcome]
 
 
 @pytest.mark.parametrize(

@@ -10,8 +10,10 @@ from msgspec import Struct
 TestKind = Literal["compute", "local", "peer", "site"]
 
 # A test that could not be run, or whose result a sound host could have given, is inconclusive.
-# One that the host has no means for, as with no site command, is skipped.
-TestOutcome = Literal["passed", "failed", "inconclusive", "skipped"]
+# One that the host has no means for, as with no site command, is skipped. Before its result, one
+# end of an exchange tells that it is waiting for the other, and then that they have met.
+TestOutcome = Literal["passed", "failed", "inconclusive", "skipped", "waiting", "met"]
+UNFINISHED: tuple[TestOutcome, ...] = ("waiting", "met")
 
 # An agent drops a test that it has not been asked for again within this time, and coordinators
 # drop a host from its diagnosis once they have not heard it for as long.
@@ -23,12 +25,19 @@ class Test(Struct, frozen=True):
     kind: TestKind
     peer: str = ""
     diagnosis: int = 0  # its number. A test of a later diagnosis ends one of an earlier
+    incarnation: int = 0  # of the one agent that may run it, if not any
+    peer_is_ready: bool = False  # the other host waits too, or has given up, so the clock runs
 
 
 class TestResult(Struct, frozen=True):
     test: Test
     outcome: TestOutcome
     detail: str = ""
+
+    @property
+    def convicts(self) -> bool:
+        """Whether it shows its host to be broken, whatever other hosts find."""
+        return self.outcome == "failed" and self.test.kind != "peer"
 
 
 class Conclusion(Struct, frozen=True):

@@ -46,6 +46,12 @@ class View(Struct, frozen=True, kw_only=True, omit_defaults=True):
     recorded: Checkpoint | None = None
     last_folder: int = 0  # a hash of the path at which the ledger's earlier jobs last saved
     false_starts: int = 0  # this job's restarts that were begun again on another port
+    halted: tuple[str, ...] = ()  # holders that end their ranks, to be tested before a held plan
+    command: str = ""  # the digest of the ranks' command line, if `start` was given one
+
+    def accepts(self, job: Job, code: str, command: str) -> bool:
+        """Whether a host with these digests would run what the job is to run."""
+        return job.code in ("", code) and self.command in ("", command)
 
     def trains(self, replica: int) -> bool:
         return replica not in self.healing and replica not in self.parked

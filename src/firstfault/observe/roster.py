@@ -5,11 +5,12 @@ far as it has read what hosts sent. It becomes evidence when a majority of coord
 """
 
 from collections.abc import Container, Iterable, Iterator
+from itertools import pairwise
 from math import inf
 
 from firstfault.attribution.bundle import Silence
 from firstfault.evidence.positions import Probe
-from firstfault.job.spec import MAX_RANKS, Timing
+from firstfault.job.spec import MAX_RANKS, Job, Timing
 from firstfault.job.view import Checkpoint
 from firstfault.observe.motion import Motion
 from firstfault.observe.recorded import Recorded
@@ -20,6 +21,8 @@ RECONNECT_S = 2.0  # the longest that an agent waits between tries to connect
 BEAT_SLACK = 1.2  # periods, for every host's next heartbeat to have come
 LATE_BEATS = 1.5  # peers are then asked about a spare, to answer before its own word lapses
 MAX_HOSTS = 2 * MAX_RANKS  # a host for each rank of the largest job, and as many spares
+SHORTEST_OUTAGE_S = 5.0  # a shorter silence may be of an agent that is late
+OUTAGE_KEPT_S = 60.0  # after its host is back, which is time enough for its verdict
 
 ENDED = ("down", "terminated", "finished")
 
@@ -41,6 +44,8 @@ class Roster:
         self.motion = Motion()
         self.checkpoint_troubles: dict[str, str] = {}  # by host
         self.doubtful: set[str] = set()  # their ranks have lost a comparison, or cannot make one
+        self.failed_a_test: set[str] = set()  # by their own word, which the ledger may have too
+        self._outages: dict[str, tuple[float, float]] = {}  # that ended lately: from when, to when
         self._leaving: set[str] = set()
         self._stuck: set[str] = set()  # their connections to some host are
         self._kernel_answered_at_s: dict[str, float] = {}
@@ -81,12 +86,17 @@ class Roster:
             self.listening_since_s = now_s
             for other in heard_at_s:
                 heard_at_s[other] = min(now_s, heard_at_s[other] + deaf_s)
+            if deaf_s >= SHORTEST_OUTAGE_S:  # they may all have lost power
+                self._outages = {other: (at_s, now_s) for other, at_s in heard_at_s.items()}
         self._heard_any_at_s = now_s
         last_s = heard_at_s.pop(host, now_s)
         if now_s - last_s > self.patience_s:
             self._back_at_s[host] = now_s
-            if now_s - last_s - self._reconnecting_s(last_s, now_s) > self.patience_s:
+            away_s = min(now_s, self.read_to_s) - last_s - self._reconnecting_s(last_s, now_s)
+            if away_s > self.patience_s:
                 self._away_until_s[host] = now_s
+            if away_s >= SHORTEST_OUTAGE_S:
+                self._outages[host] = last_s, now_s
         heard_at_s[host] = now_s
         self._alive_until_s.pop(host, None)
         self._overheard.pop(host, None)
@@ -117,6 +127,8 @@ class Roster:
         (self._stuck.add if beat.stuck else self._stuck.discard)(host)
         (self._leaving.add if beat.leaving else self._leaving.discard)(host)
         (self.doubtful.add if beat.comparisons or beat.unverified else self.doubtful.discard)(host)
+        has_failed = beat.tested and any(each.convicts for each in beat.tested)
+        (self.failed_a_test.add if has_failed else self.failed_a_test.discard)(host)
         if beat.checkpoint_trouble:
             self.checkpoint_troubles[host] = beat.checkpoint_trouble
         elif self.checkpoint_troubles:
@@ -165,8 +177,8 @@ class Roster:
         asks = tuple(host for host in pool if not (state.running and host in state.places))
         asked = (host for _, _, word in self._lately_said(now_s) for host in word.asks)
         heard = (host for host in asked if host not in late)
-        ready = {host: self.beats[host].code for host in heard if self._is_ready(host, now_s)}
-        return Unheard(silent_s, asks, ready)
+        ready = (host for host in heard if self._is_ready(host, state, state.job, now_s))
+        return Unheard(silent_s, asks, {host: self.beats[host].code for host in ready})
 
     def _lately_said(self, now_s: float) -> list[tuple[str, float, Unheard]]:
         """By each peer, with its age."""
@@ -244,6 +256,19 @@ class Roster:
         vouched = {host for _, _, word in self._lately_said(now_s) for host in word.ready}
         return self.unheard_s(now_s).keys() - self.missed_only_here(state, now_s) - vouched
 
+    def lost_together(self, now_s: float) -> set[str]:
+        """Hosts that are silent or just back, and fell silent in the same moment as another."""
+        lately = self._outages.items()
+        self._outages = {host: each for host, each in lately if now_s - each[1] < OUTAGE_KEPT_S}
+        began_s = {host: from_s for host, (from_s, _) in self._outages.items()}
+        began_s |= {h: self._heard_at_s[h] for h in self.overdue_s(now_s, SHORTEST_OUTAGE_S)}
+        return {
+            host
+            for one, other in pairwise(sorted(began_s, key=began_s.__getitem__))
+            if began_s[other] - began_s[one] <= self.patience_s
+            for host in (one, other)
+        }
+
     def overdue_s(self, now_s: float, after_s: float = 0.0) -> dict[str, float]:
         overdue: dict[str, float] = {}
         until_s = min(now_s, self.read_to_s)
@@ -281,21 +306,25 @@ class Roster:
         is_best = now_s - at_s <= self.patience_s < self.silent_s(host, now_s)
         return _part_in(replica, duties, state) if is_best else None
 
-    def is_ready_spare(self, host: str, code: str, now_s: float) -> bool:
-        if self.silent_s(host, now_s) <= self.timing.settle_s:
-            return self._is_ready(host, now_s) and code in ("", self.beats[host].code)
+    def is_ready_spare(self, host: str, state: Recorded, job: Job, now_s: float) -> bool:
+        """Whether its own fresh word, here or at another coordinator, is that it can run `job`."""
+        if self._is_fresh(host, now_s):
+            return self._is_ready(host, state, job, now_s)
         vouched = (word.ready for _, _, word in self._lately_said(now_s) if host in word.ready)
-        return any(code in ("", ready[host]) for ready in vouched)
+        return any(job.code in ("", ready[host]) for ready in vouched)
 
-    def _is_ready(self, host: str, now_s: float) -> bool:
-        beat = self.beats.get(host)
+    def _is_fresh(self, host: str, now_s: float) -> bool:
+        """The time that this coordinator is behind with its reading is not the host's silence."""
+        return self.silent_s(host, min(now_s, self.read_to_s)) <= self.timing.settle_s
+
+    def _is_ready(self, host: str, state: Recorded, job: Job, now_s: float) -> bool:
         return (
-            beat is not None
-            and beat.healthy
-            and not beat.duties
+            self._is_fresh(host, now_s)
+            and (beat := self.beats[host]).healthy
+            and not (beat.duties or beat.leaving)
             # Reports that say that it cannot be reached outlast its absence by a moment.
             and now_s - self._away_until_s.get(host, -inf) >= self.timing.settle_s
-            and self.silent_s(host, now_s) <= self.timing.settle_s
+            and state.is_fit(host, beat, job)
         )
 
 

@@ -13,6 +13,7 @@ class Supply:
     checkpoint: Checkpoint | None = None  # the latest that is complete
     suspected: Collection[str] = ()  # hosts that may soon need a spare of their own
     away: Collection[str] = ()  # hosts that are known to be off the training network
+    lost_together: Collection[str] = ()  # hosts that lately fell silent as another one did
     timed_out: Collection[int] = ()  # incidents whose trouble has outlasted the time-out
     hopeless: Collection[int] = ()  # those that the job cannot get over, whether timed out or not
     wall_ns: int = 0

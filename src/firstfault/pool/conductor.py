@@ -1,12 +1,13 @@
 """Drafts the records that order and close diagnoses, and asks agents for their tests.
 
 Nothing waits for a diagnosis but a fenced host. Its partners, and any spare that is being tested,
-stay in the pool: a plan takes them as it likes, and they then drop out. All that one coordinator
+stay in the pool: a plan takes them as it likes, and they then drop out. A failure is recorded as
+soon as it is heard, and no member waits long for another's site command. All that one coordinator
 keeps here are timers and the cuts that it has seen. One that has not watched a whole diagnosis
 cannot rule out a cut, so its predecessor's death can only delay a conviction.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from math import inf
 from typing import Protocol
 
@@ -25,12 +26,15 @@ PARTNERS = 2
 MAX_OPEN = 64
 # For ranks to end or a port to come back, and the longest rest after tests that showed nothing.
 PATIENCE_S = 600.0
+TOGETHER_S = 2.0  # site commands that end within this time share one record
 MISSED_ITS_RELEASE = "its agent was away at its release, which may have covered a new fatal record"
 
 
 class Pooled(Recorded, Protocol):
     ledger: int
     hosts: Hosts
+
+    def runs_ranks(self, host: str) -> bool: ...
 
 
 class Conductor:
@@ -51,6 +55,7 @@ class Conductor:
         self._unfit_since_s: dict[str, float] = {}  # of fenced hosts that cannot be tested
         # By open diagnosis: whether all its members have answered every probe since it began.
         self._is_uncut: dict[int, bool] = {}
+        self._exchanged_at_s: dict[int, float] = {}  # by open diagnosis
 
     def look(self, now_s: float) -> list[Send]:
         """Each member is asked for its next test, or for its last, so that it goes on telling."""
@@ -63,8 +68,9 @@ class Conductor:
         for diagnosis in diagnoses.open.values():
             trial = self._trial(diagnosis, now_s)
             done = {host: results[-1].test for host, results in trial.results().items()}
-            tests = (done | trial.next_tests()).items()
-            for host, test in (t for t in tests if diagnoses.taking_part.get(t[0]) is diagnosis):
+            for host, test in (done | trial.next_tests()).items():
+                if diagnoses.taking_part.get(host) != diagnosis.number:
+                    continue
                 last, at_s = self._asked.get(host, (None, -inf))
                 if test != last or now_s - at_s >= self._roster.timing.settle_s / 2:
                     sends.append(Send(host, Ask(test=test)))
@@ -73,17 +79,46 @@ class Conductor:
         self._asked = asked
         return sends
 
-    def next_record(
-        self, now: Now
-    ) -> records.QueueDiagnosis | records.Diagnose | records.Diagnosed | None:
+    def next_record(self, now: Now) -> records.Record | None:
         """A `Diagnosed` has yet to say what its failures mean for their hosts."""
-        diagnoses = self._state.hosts.diagnoses
+        diagnoses, since = self._state.hosts.diagnoses, self._exchanged_at_s.items()
+        self._exchanged_at_s = {number: at_s for number, at_s in since if number in diagnoses.open}
+        if failure := self._failure():
+            return failure
         if missed := self._missed_their_release(now):
             return records.QueueDiagnosis(missed, MISSED_ITS_RELEASE, fenced=True)
         for diagnosis in diagnoses.open.values():
-            if not (trial := self._trial(diagnosis, now.mono_s)).next_tests():
-                return self._end(diagnosis, trial, now.mono_s)
+            if record := self._progress(diagnosis, now.mono_s):
+                return record
         return self._order(now) if diagnoses.queue and len(diagnoses.open) < MAX_OPEN else None
+
+    def _failure(self) -> records.Diagnosed | None:
+        """Of a test that needs no other host. Its agent remembers it, so it may come late."""
+        state = self._state
+        for host in sorted(self._roster.failed_a_test):
+            told = self._roster.beats[host].tested
+            if diagnosis := state.hosts.unrecorded_failure(host, told, state.ledger):
+                trial = Trial(diagnosis, state.ledger, {host: told}, {})
+                found = trial.conclusion(host, is_reached=True, was_cut=False, may_retry=False)
+                results = {host: trial.results()[host]}
+                return records.Diagnosed(diagnosis.number, {host: found}, results)
+        return None
+
+    def _progress(
+        self, diagnosis: Diagnosis, now_s: float
+    ) -> records.Exchanged | records.Diagnosed | None:
+        trial = self._trial(diagnosis, now_s)
+        busy = trial.next_tests()
+        if any(test.kind != "site" for test in busy.values()):
+            return None
+        done = self._conclusions(diagnosis, trial, busy, now_s)
+        has_failure = any(each.outcome == "failed" for each in done.values())
+        if done and (has_failure or diagnosis.exchanged or not busy):
+            return self._end(diagnosis, trial, done)
+        is_long = now_s - self._exchanged_at_s.setdefault(diagnosis.number, now_s) >= TOGETHER_S
+        if is_long and not diagnosis.exchanged and len(diagnosis.members) > 1:
+            return records.Exchanged(diagnosis.number, trial.results(), trial.gone)
+        return None
 
     def _stays_uncut(self, diagnosis: Diagnosis, now_s: float) -> bool:
         if diagnosis.number not in self._is_uncut:
@@ -101,7 +136,7 @@ class Conductor:
         unaware = {
             host
             for host, wall_ns in hosts.lately_released.items()
-            if now.wall_ns - wall_ns < PATIENCE_S * 1e9 and not self._is_busy(host)
+            if now.wall_ns - wall_ns < PATIENCE_S * 1e9 and not self._state.runs_ranks(host)
             if host not in beats or beats[host].slot < hosts.released[host]
         }
         return tuple(self._roster.agreed_unheard_s(unaware, now.mono_s)) if unaware else ()
@@ -118,8 +153,7 @@ class Conductor:
         idle = [host for host in free if not self._roster.beats[host].duties]
         if not idle:
             return None
-        done = self._partners_that_are_done(now_s)
-        spares = [h for h in self._spares(now) if h in done or self._is_free(h, now_s)]
+        spares = [host for host in self._spares(now) if self._is_free(host, now_s)]
         due = self._due(idle, set(spares), now_s)
         aside = self._state.hosts.standings.aside
         coming = {h for h in free if h in aside and aside[h].standing == "suspect"}.difference(due)
@@ -137,21 +171,17 @@ class Conductor:
         return None
 
     def _due(self, idle: list[str], spares: set[str], now_s: float) -> list[str]:
-        """Suspects come first. An absent host returns to the pool before it is tested."""
+        """Suspects come first. An absent host returns to the pool before it is tested.
+
+        A fenced host that stays out of reach is tested all the same, since it may fail by itself.
+        """
         hosts, roster = self._state.hosts, self._roster
         queue, aside = hosts.diagnoses.queue, hosts.standings.aside
-        suspects = [h for h in idle if h in aside and aside[h].standing == "suspect"]
-        reached = self._reached([h for h in suspects if not roster.beats[h].unplugged], now_s)
-        others = (h for h in idle if h not in reached and (queue[h].requested or h in spares))
-        return [*(host for host in suspects if host in reached), *others]
-
-    def _partners_that_are_done(self, now_s: float) -> set[str]:
-        """The site's command may take an hour, and needs none."""
-        diagnoses, done = self._state.hosts.diagnoses, set[str]()
-        for each in diagnoses.open.values():
-            if {test.kind for test in self._trial(each, now_s).next_tests().values()} == {"site"}:
-                done.update(h for h in each.order.partners if diagnoses.taking_part.get(h) is each)
-        return {host for host in done if self._roster.is_heard(host, now_s)}
+        fenced = [h for h in idle if is_fenced(aside.get(h)) and not roster.beats[h].unplugged]
+        reached = self._reached([h for h in fenced if aside[h].standing == "suspect"], now_s)
+        ready = spares.union(h for h in fenced if self._waited_s(h, now_s) >= PATIENCE_S)
+        others = (h for h in idle if h not in reached and (queue[h].requested or h in ready))
+        return [*(host for host in fenced if host in reached), *others]
 
     def _diagnose(self, hosts: list[str], partners: list[str]) -> records.Diagnose:
         incarnations = {host: self._roster.beats[host].incarnation for host in hosts + partners}
@@ -166,9 +196,9 @@ class Conductor:
 
     def _why_gone(self, host: str, diagnosis: Diagnosis, unheard_s: float, now_s: float) -> str:
         state, beat = self._state, self._roster.beats.get(host)
-        if self._is_busy(host):
+        if self._state.runs_ranks(host):
             return "it was given a place"
-        if state.hosts.diagnoses.taking_part.get(host) is not diagnosis:
+        if state.hosts.diagnoses.taking_part.get(host) != diagnosis.number:
             return "it helps with another diagnosis"
         if unheard_s > LAPSE_S or not (beat or host in state.known):
             return "its agent is not heard"
@@ -180,11 +210,13 @@ class Conductor:
             return "a port of its is down"
         return "its ranks have yet to end" if beat.duties else ""
 
-    def _end(self, diagnosis: Diagnosis, trial: Trial, now_s: float) -> records.Diagnosed:
-        beats, aside = self._roster.beats, self._state.hosts.standings.aside
+    def _conclusions(
+        self, diagnosis: Diagnosis, trial: Trial, busy: Container[str], now_s: float
+    ) -> dict[str, Conclusion]:
+        aside = self._state.hosts.standings.aside
         reached, conclusions = self._reached(diagnosis.members, now_s), {}
         is_uncut = self._is_uncut.get(diagnosis.number) and reached.issuperset(diagnosis.members)
-        for host, wanted in diagnosis.wanted.items():
+        for host, wanted in (each for each in diagnosis.wanted.items() if each[0] not in busy):
             conclusions[host] = trial.conclusion(
                 host,
                 is_reached=host in reached,
@@ -194,9 +226,15 @@ class Conductor:
             if self._is_overdue(host, now_s):
                 why = f"{self._why_unfit(now_s)(host)} after {PATIENCE_S / 60:g} minutes"
                 conclusions[host] = Conclusion("failed", why)
-        passed = {h: w for h, w in diagnosis.wanted.items() if conclusions[h].outcome == "passed"}
+        return conclusions
+
+    def _end(
+        self, diagnosis: Diagnosis, trial: Trial, conclusions: dict[str, Conclusion]
+    ) -> records.Diagnosed:
+        beats = self._roster.beats
+        passed = {h: diagnosis.wanted[h] for h, c in conclusions.items() if c.outcome == "passed"}
         named = (_pair(host, wanted) for host, wanted in passed.items() if wanted.of_a_path)
-        unrefuted = (p for p in named if not ({*p} <= {*diagnosis.members} and _passes(trial, p)))
+        unrefuted = (p for p in named if not ({*p} <= {*trial.results()} and _passes(trial, p)))
         return records.Diagnosed(
             diagnosis.number,
             conclusions,
@@ -213,7 +251,7 @@ class Conductor:
             if not (aside and is_fenced(aside) and self._roster.is_heard(host, now_s)):
                 return ""
             beat = self._roster.beats[host]
-            if beat.duties and not self._is_busy(host):
+            if beat.duties and not self._state.runs_ranks(host):
                 return "its ranks could not be ended"
             return "a port was still down" if beat.unplugged and aside.counts else ""
 
@@ -231,11 +269,8 @@ class Conductor:
         return now_s - self._waits_since_s.get((host, tries), now_s)
 
     def _is_free(self, host: str, now_s: float) -> bool:
-        is_taken = self._is_busy(host) or host in self._state.hosts.diagnoses.taking_part
+        is_taken = self._state.runs_ranks(host) or host in self._state.hosts.diagnoses.taking_part
         return not is_taken and self._roster.is_heard(host, now_s)
-
-    def _is_busy(self, host: str) -> bool:
-        return self._state.running and host in self._state.places
 
 
 def _pair(host: str, wanted: Wanted) -> Pair:

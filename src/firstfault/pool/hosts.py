@@ -1,22 +1,26 @@
 """The hosts' part of the fold over the ledger: which are known, and where each stands.
 
 It knows nothing of replicas or plans. Whoever folds the job tells it which hosts hold places.
+
+The queue for diagnoses is worked out anew after each record. A fenced host is owed one by the very
+reason that fences it, so no order of records can leave it fenced with no test to come.
 """
 
-from collections.abc import Collection, Container, Iterable
+from collections.abc import Collection, Container, Iterable, Iterator
 
 from msgspec.structs import replace
 
 from firstfault import records
-from firstfault.attribution.verdict import Finding, Verdict
+from firstfault.attribution.verdict import Verdict
 from firstfault.evidence.events import Event
+from firstfault.job.diagnosis import TestResult
 from firstfault.job.spec import Job
-from firstfault.pool.diagnoses import Diagnoses, Wanted
+from firstfault.pool.diagnoses import Diagnoses, Diagnosis, Wanted
 from firstfault.pool.lifecycle import HostState
-from firstfault.pool.standing import FENCED, Kind, Reason, Standings, is_fenced
+from firstfault.pool.outages import OUTAGES, Outages
+from firstfault.pool.standing import FENCED, Reason, Standings, is_fenced
+from firstfault.pool.trial import prefix_of
 from firstfault.records import Aside, Closing, Entry, Record
-
-_UNTIL_A_RELEASE: tuple[Kind, ...] = ("record", "diagnosis", "eviction")
 
 
 class Hosts:
@@ -32,11 +36,16 @@ class Hosts:
         self.diagnoses = Diagnoses()
         self.paths: dict[tuple[str, str], int] = {}  # that are dead, and when that was found
         self.explained: set[int] = set()  # incidents that a diagnosis put down to a host or a path
+        self.outages = Outages()
+        self.untried: set[str] = set()  # that have returned to the pool, and run no ranks since
+        self.halted: dict[str, int] = {}  # holder -> the incident whose plan waits for its tests
+        self._wishes: dict[str, Wanted] = {}  # for the tests that no reason makes a host wait for
+        self._index = 0  # of the entry that is being applied
 
     def state_of(self, host: str, *, has_place: bool, has_trained: bool) -> HostState:
         standings = self.standings
         why = standings.aside.get(host)
-        if self.diagnoses.is_testing(host) and not has_place:
+        if self.diagnoses.is_testing(host) and (is_fenced(why) or not has_place):
             return HostState.DIAGNOSING
         if why:
             return HostState.FENCED if is_fenced(why) else HostState.QUARANTINED
@@ -61,9 +70,23 @@ class Hosts:
         )
         return is_dealt_with or record.slot < self.released.get(host, 0)
 
+    def unrecorded_failure(
+        self, host: str, told: Iterable[TestResult], ledger: int
+    ) -> Diagnosis | None:
+        """The diagnosis that its agent says it has failed, if the ledger has yet to say so."""
+        last = self.diagnoses.testing(host) or self.diagnoses.latest.get(host)
+        if last is None or not any(
+            each.convicts and each.test.id.startswith(prefix_of(last, ledger)) for each in told
+        ):
+            return None
+        if last.end is None:
+            return last
+        is_open = last.end.conclusions[host].outcome == "inconclusive"
+        return last if is_open and self.released.get(host, 0) <= last.slot else None
+
     def apply(self, record: Record, entry: Entry, slot: int) -> None:
         """`record` is the entry's, brought up to date, and `slot` counts it too."""
-        standings, wall_ns = self.standings, entry.wall_ns
+        standings, wall_ns, self._index = self.standings, entry.wall_ns, slot - 1
         match record:
             case records.Begin():
                 self._begin(record.job)
@@ -76,7 +99,9 @@ class Hosts:
                     self.known.pop(host, None)
                     self.added.pop(host, None)
                 self.removed |= frozenset(record.hosts)
-                self.diagnoses.drop(record.hosts)
+                self._forget_wishes(record.hosts)
+            case records.SitOut():
+                self.outages.sit_out(record.hosts, wall_ns)
             case records.Evict():
                 why = Aside("evicted", record.reason)
                 for host in record.hosts:
@@ -85,18 +110,24 @@ class Hosts:
                 self._set_aside(record, wall_ns)
             case records.Return():
                 for host in record.hosts:
-                    standings.bring_back(host, ["absent"], wall_ns)
+                    for each in standings.behind(host, ["absent"]):
+                        self._wishes.setdefault(host, Wanted(each.text, each.incident, slot=slot))
+                    self._bring_back(host, ["absent"], wall_ns)
             case records.QueueDiagnosis():
                 self._queue(record, wall_ns, requested=bool(entry.request_id))
             case records.Diagnose():
                 self.diagnoses.begin(record, slot - 1)
+                self._forget_wishes(record.hosts)
+            case records.Exchanged():
+                self.diagnoses.end_exchanges(record)
             case records.Diagnosed():
                 self._conclude(record, wall_ns)
             case records.Release(incident=int(number)):
                 standings.withdraw(record.hosts, number)
             case records.Release():
                 standings.release(record.hosts)
-                self.diagnoses.drop(record.hosts)
+                self._forget_wishes(record.hosts)
+                self.outages.end(record.hosts)
                 self.paths = {p: at for p, at in self.paths.items() if not {*p} & {*record.hosts}}
                 if not record.automatic:
                     self.released.update(dict.fromkeys(record.hosts, slot))
@@ -105,67 +136,106 @@ class Hosts:
                     }
                     self.lately_released.update(dict.fromkeys(record.hosts, wall_ns))
 
+    def name(self, verdict: Verdict, incident: int, wall_ns: int) -> None:
+        """A verdict may show that another host's outage was not that host's own."""
+        if away := [h for f in verdict.findings if f.trouble in OUTAGES for h in f.hosts]:
+            for host, outage in self.outages.name(dict.fromkeys(away), incident, wall_ns).items():
+                self.standings.excuse(host, outage.incidents)
+
     def close(
         self, closing: Closing, verdict: Verdict, holders: Container[str], wall_ns: int
     ) -> None:
-        """Each origin is to be tested, unless it is quarantined or has kept its place."""
-        self.standings.close(closing, verdict, wall_ns)
-        for finding in verdict.findings:
-            for host in finding.hosts:
-                is_a_spare = host not in holders and host not in self.standings.aside
-                if is_fenced(closing.aside.get(host)) or (is_a_spare and host in closing.struck):
-                    self.diagnoses.queue[host] = _wanted(host, finding, closing.incident)
+        """A struck host that has lost its place is tested as a spare."""
+        self.standings.close(closing, verdict, wall_ns, self._index)
+        for host in closing.struck:
+            if host not in holders and host not in self.standings.aside:
+                why = self.standings.strikes[host][-1].text
+                self._wishes.setdefault(host, Wanted(why, closing.incident, slot=self._index))
 
-    def place(self, holders: Iterable[str]) -> None:
-        """These have just been given places, so they can be tested no more."""
-        self.diagnoses.drop(host for host in holders if host not in self.standings.aside)
+    def suspect(self, record: records.Suspect, verdict: Verdict, wall_ns: int) -> None:
+        closing = Closing(record.incident, "confirmed", "", record.aside)
+        self.standings.close(closing, verdict, wall_ns, self._index)
+        self.halted.update(dict.fromkeys(record.aside, record.incident))
 
-    def age(self, oldest_ns: int) -> None:
+    def place(self, holders: Collection[str]) -> None:
+        """These are to start ranks now. An operator who asked for a test is not kept waiting."""
+        self.untried.difference_update(holders)
+        self._forget_wishes([h for h, w in self._wishes.items() if w.requested and h in holders])
+
+    def settle(self, holders: Container[str], oldest_ns: int) -> None:
         """After each record."""
-        self._forget_tests_of_the_condemned()
         self.standings.age(oldest_ns)
         self.paths = {path: at_ns for path, at_ns in self.paths.items() if at_ns >= oldest_ns}
+        owed = dict(self._owed())
+        for host, wish in self._wishes.items():
+            if wish.requested:
+                owed[host] = replace(owed.get(host, wish), requested=True, tries=0)
+            elif self._is_in_service(host) and not (wish.incident and host in holders):
+                owed[host] = wish
+        self.diagnoses.queue = dict(sorted(owed.items(), key=lambda each: each[1].slot))
+
+    def _is_in_service(self, host: str) -> bool:
+        is_out = host in self.standings.aside or host in self.standings.noted
+        return host in self.known and not is_out
+
+    def _owed(self) -> Iterator[tuple[str, Wanted]]:
+        """To each host that a pass would bring back, unless it is having that diagnosis now."""
+        for host, why in self.standings.aside.items():
+            if not is_fenced(why) or host in self.removed or self.standings.has(host, "record"):
+                continue
+            wanted = self._fences(host)[-1]
+            if (under_way := self.diagnoses.testing(host)) and under_way.slot > wanted.slot:
+                continue
+            last = self.diagnoses.latest.get(host)
+            tries = last.wanted[host].tries + 1 if last and last.slot > wanted.slot else 0
+            of_a_link = self._awaits_a_test_of_its_links(host)
+            yield host, replace(wanted, tries=tries, of_a_link=of_a_link)
+
+    def _fences(self, host: str) -> list[Wanted]:
+        return [each.wanted for each in self.standings.reasons.get(host, ()) if each.wanted]
 
     def _awaits_a_test_of_its_links(self, host: str) -> bool:
-        wanted = self.diagnoses.wanted(host)
-        return wanted is not None and wanted.of_a_link
+        return any(each.of_a_link for each in self._fences(host))
 
-    def _forget_tests_of_the_condemned(self) -> None:
-        """Only a release brings these back, so only an operator has them tested."""
-        queue, has = self.diagnoses.queue, self.standings.has
-        waiting = (host for host in self.standings.aside if host in queue)
-        out = (host for host in waiting if any(has(host, kind) for kind in _UNTIL_A_RELEASE))
-        self.diagnoses.drop([host for host in out if not queue[host].requested])
+    def _forget_wishes(self, hosts: Iterable[str]) -> None:
+        for host in hosts:
+            self._wishes.pop(host, None)
 
     def _queue(self, record: records.QueueDiagnosis, wall_ns: int, requested: bool) -> None:
-        queue, why = self.diagnoses.queue, Aside("suspect", record.reason, returns=True)
+        wanted = Wanted(record.reason, slot=self._index)
+        why = Aside("suspect", record.reason, returns=True)
         for host in record.hosts:
-            queue[host] = replace(queue.get(host, Wanted(record.reason)), requested=requested)
             if record.fenced:
-                self.standings.add(host, Reason("doubt", record.reason, wall_ns, None, why))
+                doubt = Reason("doubt", record.reason, wall_ns, None, why, wanted=wanted)
+                self.standings.add(host, doubt)
                 self.lately_released.pop(host, None)
+            else:
+                self._wishes[host] = replace(wanted, requested=requested)
 
     def _conclude(self, record: records.Diagnosed, wall_ns: int) -> None:
-        standings, queue = self.standings, self.diagnoses.queue
         self.paths.update(dict.fromkeys(record.paths, wall_ns))
         self.echoed.update(record.links_to_ns)
-        for host, wanted in self.diagnoses.end(record, wall_ns).wanted.items():
-            outcome = record.conclusions[host].outcome
+        for host, found in record.conclusions.items():
+            diagnosis, fences = self.diagnoses.conclude(host, record, wall_ns), self._fences(host)
+            wanted = diagnosis.wanted[host]
             is_a_path = tuple(sorted((host, wanted.pair))) in record.paths
-            if wanted.incident and (outcome == "failed" or is_a_path):
+            if wanted.incident and (found.outcome == "failed" or is_a_path):
                 self.explained.add(wanted.incident)
             if why := record.aside.get(host):
-                standings.add(host, Reason("diagnosis", why.reason, wall_ns, why.incident, why))
-            elif host in queue or not standings.behind(host, FENCED):
-                continue  # something new is against it, or nothing is
-            elif outcome == "passed":
-                standings.bring_back(host, FENCED, wall_ns)
-            else:
-                queue[host] = replace(wanted, requested=False, tries=wanted.tries + 1)
+                failure = Reason("diagnosis", why.reason, wall_ns, why.incident, why)
+                self.standings.add(host, failure)
+            elif found.outcome == "passed" and fences and fences[-1].slot < diagnosis.slot:
+                self._bring_back(host, FENCED, wall_ns)
+
+    def _bring_back(self, host: str, standings: Collection[str], wall_ns: int) -> None:
+        self.standings.bring_back(host, standings, wall_ns)
+        self.outages.end([host])
+        self.untried.add(host)
 
     def _begin(self, job: Job) -> None:
         self.known = {host: None for host in job.hosts + job.spares if host not in self.removed}
-        own = set(job.hosts)
+        own, self.halted = set(job.hosts), {}
+        self.outages.end(self.outages.latest)
         self.added = {host: None for host in self.added if host not in own}
 
     def _set_aside(self, record: records.SetAside, wall_ns: int) -> None:
@@ -176,10 +246,3 @@ class Hosts:
         self.echoed.update(dict.fromkeys(record.echoes, record.echoes_to_ns))
         for host, text in record.observed.items():
             self.standings.add(host, Reason("record", text, wall_ns))
-
-
-def _wanted(host: str, finding: Finding, incident: int) -> Wanted:
-    is_of_two = finding.outcome == "ambiguous" and len(finding.hosts) == 2
-    pair = finding.hosts[finding.hosts[0] == host] if is_of_two else ""
-    of_a_path = is_of_two and finding.trouble == "cut"
-    return Wanted(finding.summary, incident, pair, of_a_path, finding.trouble == "broken")

@@ -5,10 +5,10 @@ never disturbs another. A host's standing is that of the gravest reason that it 
 
 | A reason | Goes when |
 |---|---|
-| A strike | It ages, or its failure turns out to be the job's |
+| A strike | It ages, its failure turns out to be the job's, or its outage to be shared |
 | A suspicion | The host passes a diagnosis, or the failure is the job's |
 | An absence | The host returns |
-| An origin, which either of those leaves behind | It ages, or its failure is the job's |
+| An origin, which either of those leaves behind | As a strike does |
 | A second origin, or too many strikes | A failure that it rests on is the job's |
 | A verdict of slowness, or its origin | The next host in its place is slow too |
 | A fatal record, a noted one, a failed diagnosis, or an eviction | Never by itself |
@@ -26,6 +26,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from firstfault.attribution.verdict import Finding, Verdict, claim_of
+from firstfault.pool.diagnoses import Wanted
 from firstfault.records import Aside, Closing
 
 Kind = Literal[
@@ -47,6 +48,7 @@ class Reason(Struct, frozen=True):
     incident: int | None = None
     aside: Aside | None = None  # None for a strike, an origin or a note, which keep no host out
     rests_on: frozenset[FailureKey] = frozenset()  # clearing any of these removes it
+    wanted: Wanted | None = None  # the diagnosis that can lift it, if it fences its host
 
 
 class Standings:
@@ -77,11 +79,13 @@ class Standings:
         return out or self.has(host, "record")
 
     def add(self, host: str, reason: Reason) -> None:
+        if is_fenced(reason.aside) and not reason.wanted:
+            reason = replace(reason, wanted=Wanted(reason.text, reason.incident))
         self._set(host, [*self.reasons.get(host, ()), reason])
         if reason.kind in _AGEING:
             heapq.heappush(self._ageing, (reason.wall_ns, host))
 
-    def close(self, closing: Closing, verdict: Verdict, wall_ns: int) -> None:
+    def close(self, closing: Closing, verdict: Verdict, wall_ns: int, slot: int) -> None:
         """Adds what the closing holds against the hosts of its verdict."""
         findings = {host: finding for finding in verdict.findings for host in finding.hosts}
         for host, why in closing.aside.items():
@@ -91,7 +95,10 @@ class Standings:
                 before: Kind = "strike" if finding.trouble == "crashed" else "origin"
                 rests_on = rests_on.union(*(each.rests_on for each in self.of(host, before)))
             rests_on = rests_on if kind == "verdict" else frozenset()
-            self.add(host, Reason(kind, why.reason, wall_ns, closing.incident, why, rests_on))
+            reason = Reason(kind, why.reason, wall_ns, closing.incident, why, rests_on)
+            if is_fenced(why):
+                reason = replace(reason, wanted=_wanted(host, reason, finding, slot))
+            self.add(host, reason)
         for host in closing.struck:
             finding = findings.get(host)
             text = finding.summary if finding else closing.reason
@@ -104,6 +111,16 @@ class Standings:
     def withdraw(self, hosts: Iterable[str], incident: int) -> None:
         kinds = ("verdict", "origin")
         self._remove(hosts, lambda reason: reason.kind in kinds and reason.incident == incident)
+
+    def excuse(self, host: str, incidents: Collection[int]) -> None:
+        """These outages were not its own. It must still be shown to be back."""
+        kept = []
+        for each in self.reasons.get(host, ()):
+            if each.incident in incidents and each.aside:
+                kept.append(replace(each, aside=replace(each.aside, counts=False)))
+            elif each.incident not in incidents:
+                kept.append(each)
+        self._set(host, kept)
 
     def aside_without(self, failures: Collection[FailureKey]) -> set[str]:
         """The hosts that would still be set aside, were these failures cleared."""
@@ -124,7 +141,9 @@ class Standings:
         self._remove([host], lifted.__contains__)
         for each in lifted:
             if each.aside and each.aside.counts:
-                self.add(host, replace(each, kind="origin", aside=None, wall_ns=wall_ns))
+                self.add(
+                    host, replace(each, kind="origin", aside=None, wall_ns=wall_ns, wanted=None)
+                )
         self.returned_at_ns[host] = wall_ns
         heapq.heappush(self._ageing, (wall_ns, host))
 
@@ -172,6 +191,15 @@ def _kind(why: Aside, finding: Finding | None) -> Kind:
     if why.standing == "absent":
         return "absence"
     return "record" if finding and claim_of(finding) == "fault" else "verdict"
+
+
+def _wanted(host: str, reason: Reason, finding: Finding | None, slot: int) -> Wanted:
+    if finding is None:
+        return Wanted(reason.text, reason.incident, slot=slot)
+    is_of_two = finding.outcome == "ambiguous" and len(finding.hosts) == 2
+    pair = finding.hosts[finding.hosts[0] == host] if is_of_two else ""
+    of_a_path, of_a_link = is_of_two and finding.trouble == "cut", finding.trouble == "broken"
+    return Wanted(finding.summary, reason.incident, pair, of_a_path, of_a_link, slot=slot)
 
 
 def _failures(incident: int, finding: Finding | None) -> frozenset[FailureKey]:

@@ -15,7 +15,9 @@ All of it follows from the results so far. So any coordinator asks for the same 
 from collections.abc import Iterator, Mapping
 from itertools import combinations
 
-from firstfault.job.diagnosis import Conclusion, Test, TestKind, TestOutcome, TestResult
+from msgspec.structs import replace
+
+from firstfault.job.diagnosis import UNFINISHED, Conclusion, Test, TestKind, TestOutcome, TestResult
 from firstfault.job.hostlist import brief
 from firstfault.pool.diagnoses import Diagnosis
 
@@ -30,6 +32,11 @@ _NAMES: dict[TestKind, str] = {
 }
 
 
+def prefix_of(diagnosis: Diagnosis, ledger: int) -> str:
+    """What the ids of all its tests begin with."""
+    return f"{ledger:x}-{diagnosis.number}-"
+
+
 class Trial:
     def __init__(
         self,
@@ -39,14 +46,21 @@ class Trial:
         gone: Mapping[str, str],
     ) -> None:
         """`told` has each member's results, and `gone` says why some have dropped out."""
-        self._diagnosis, self._gone = diagnosis, gone
-        self._prefix = f"{ledger:x}-{diagnosis.number}-"
-        self._results = {
-            host: {r.test.id: r for r in told.get(host, ()) if r.test.id.startswith(self._prefix)}
-            for host in diagnosis.members
-        }
+        self._diagnosis, self._prefix = diagnosis, prefix_of(diagnosis, ledger)
+        # One that drops out after the exchanges takes nothing from what they showed.
+        self._missed = diagnosis.exchanged.gone if diagnosis.exchanged else gone
+        self.gone = {**gone, **self._missed}
         self._hosts, self._partners = diagnosis.order.hosts, diagnosis.order.partners
-        fit = sorted(host for host in diagnosis.members if not self._mishap(host, _FIRST))
+        self._results = {
+            host: {
+                each.test.id: each
+                for each in (*diagnosis.results.get(host, ()), *told.get(host, ()))
+                if each.test.id.startswith(self._prefix) and each.outcome not in UNFINISHED
+            }
+            for host in self._hosts + self._partners
+        }
+        self._loaded = {(host, each.test.id) for host in told for each in told[host]}
+        fit = sorted(host for host in self._results if not self._mishap(host, _FIRST))
         self._pairs: list[Pair] = list(combinations(fit, 2))
 
     def results(self) -> dict[str, tuple[TestResult, ...]]:
@@ -55,10 +69,13 @@ class Trial:
     def next_tests(self) -> dict[str, Test]:
         """What to run now. Nothing, once the diagnosis is over."""
         for stage in self._stages():
-            due = {h: t for h, t in stage.items() if h not in self._gone and not self._of(h, t)}
+            due = {h: t for h, t in stage.items() if self._is_there(h) and not self._of(h, t)}
             if due:
-                return due
+                return {host: self._addressed(host, test) for host, test in due.items()}
         return {}
+
+    def has_failed_alone(self, host: str) -> bool:
+        return any(each.convicts for each in self._results[host].values())
 
     def paths(self) -> list[Pair]:
         """The pairs that fail, though each of the two passes with another."""
@@ -82,8 +99,8 @@ class Trial:
         mishap = self._mishap(host, (*_FIRST, "site"))
         if mishap and mishap.outcome == "failed":
             return Conclusion("failed", f"{_NAMES[mishap.test.kind]} failed: {mishap.detail}")
-        if host in self._gone:
-            return Conclusion("inconclusive", self._gone[host])
+        if host in self.gone:
+            return Conclusion("inconclusive", self.gone[host])
         if mishap:
             return Conclusion("inconclusive", f"{_NAMES[mishap.test.kind]}: {mishap.detail}")
         if passed := self._peers(host, "passed"):
@@ -98,6 +115,14 @@ class Trial:
         if may_retry and self._peers(host, "inconclusive"):
             return Conclusion("inconclusive", "its partners dropped out")
         return Conclusion("passed", f"{self._passes(host)}; only probes have checked its network")
+
+    def _is_there(self, host: str) -> bool:
+        return host not in self.gone and host not in self._diagnosis.left
+
+    def _addressed(self, host: str, test: Test) -> Test:
+        incarnation = self._diagnosis.order.incarnations.get(host, 0)
+        is_ready = (test.peer, test.id) in self._loaded
+        return replace(test, incarnation=incarnation, peer_is_ready=is_ready)
 
     def _stages(self) -> Iterator[dict[str, Test]]:
         """Each is worked out only once those before it are over."""
@@ -117,7 +142,7 @@ class Trial:
         return {h: next((t for t in tests if not self._of(h, t)), tests[-1]) for h in going}
 
     def _together(self, pair: Pair, attempt: int) -> dict[str, Test]:
-        is_whole = self._gone.keys().isdisjoint(pair)
+        is_whole = self._missed.keys().isdisjoint(pair)
         tests = self._tests_of(pair, attempt)
         return tests if is_whole else {}
 
@@ -131,7 +156,7 @@ class Trial:
         outcomes = {result.outcome if result else None for result in results}
         if "passed" in outcomes:
             return "passed"
-        is_whole = self._gone.keys().isdisjoint(pair)
+        is_whole = self._missed.keys().isdisjoint(pair)
         return "failed" if outcomes == {"failed"} and is_whole else "inconclusive"
 
     def _peers(self, host: str, outcome: TestOutcome) -> list[str]:

@@ -30,7 +30,7 @@ class Closings:
         self, verdicts: Mapping[int, Verdict], spared: set[str], *, ending: bool = False
     ) -> tuple[Closing, ...]:
         """Hosts that are `spared` stay in service. With `ending`, the record ends the job."""
-        sanctions = Sanctions(self._state, self._supply.wall_ns)
+        sanctions = Sanctions(self._state, self._supply.wall_ns, self._supply.lost_together)
         return tuple(
             sanctions.close(
                 number,

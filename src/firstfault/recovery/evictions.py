@@ -3,18 +3,22 @@
 Such a host is set aside at once, and keeps its ranks until then, or for the job's time-out, but
 only while the job moves. No later eviction may leave too few hosts for it. If a fault does,
 it waits for spares.
+
+A holder leaves in the same way if it has failed a test, or may have a new fatal record.
 """
 
 from math import inf
 
 from firstfault.observe.roster import Roster
 from firstfault.observe.supply import Supply
+from firstfault.pool.standing import Kind
 from firstfault.records import Plan
 from firstfault.recovery.planner import Planner
 from firstfault.recovery.retries import Hold
 from firstfault.recovery.state import JobState
 
 STOPPED_S = 5.0  # nobody can rejoin a job that does not move
+_MUST_LEAVE: tuple[Kind, ...] = ("eviction", "diagnosis", "doubt")
 
 
 def is_worth_a_wait(
@@ -30,12 +34,8 @@ def is_worth_a_wait(
 
 
 def waiting_hosts(state: JobState) -> list[str]:
-    parked = set(state.view.parked)
-    return [
-        host
-        for host in state.aside
-        if state.standings.has(host, "eviction") and not state.replicas_on([host]) <= parked
-    ]
+    has = state.standings.has
+    return [h for h in state.aside if state.runs_ranks(h) and any(has(h, k) for k in _MUST_LEAVE)]
 
 
 class WaitingEvictions:

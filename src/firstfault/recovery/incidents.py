@@ -192,7 +192,7 @@ class Incidents:
         if isinstance(plan, Plan):
             return records.Replan(plan)
         self.waiting_for, self.blocked = plan.reason, plan
-        return None
+        return None if state.paused else Planner(state, agenda.supply, agenda.due).suspects_needed()
 
     def _rescue(self, agenda: _Agenda, now: Now, *new: Verdict) -> records.Rescue | None:
         held = (each for each in self._state.held() if agenda.waits.get(each.number) != _EARLY)

@@ -49,6 +49,7 @@ BLOCK_HOSTS, MIN_BLOCK_REPLICAS = 1024, 64
 STEPS_UNTIMED = 2  # after a replica has healed, since it runs no passes in the step that it joins
 BEATS_TO_HEAR_ALL = 1.5
 UPSETS_WITHIN_NS = 6 * 3600 * 10**9
+TOGETHER_NS = 10**9  # between the sit-outs of hosts that went away in one moment
 # A slow host is taken to stay so for this long, and for as long again as it has been named.
 HORIZON_S = 600.0
 MAX_NAMED = 16  # more slow hosts than this have one cause, and get only notes
@@ -93,7 +94,13 @@ class Laggards:
             verdicts = (state.incidents[number - 1].verdict for number in record.incidents)
             slow = (each for each in verdicts if each.findings[0].trouble == "slow")
             self._speeds.forget(host for verdict in slow for host in verdict.hosts)
-        if isinstance(record, records.SitOut) and record.upset:
+        for closing in records.closings_of(record):  # their verdict has answered for these
+            self.upsets = {h: each for h, each in self.upsets.items() if h not in closing.aside}
+        if (
+            isinstance(record, records.SitOut)
+            and not self._was_shared(entry, record)
+            and record.upset
+        ):
             upsets = self.upsets.setdefault(record.upset, deque(maxlen=MAX_UPSETS + 1))
             if not upsets or _is_another(record, upsets[-1]):
                 upsets.append(_Upset(state.slot - 1, record, entry.wall_ns))
@@ -108,12 +115,26 @@ class Laggards:
         elif isinstance(record, records.Begin):
             self._speeds, self._round, self._timed_from = Speeds(), (0, -inf), {}
             self._blocks.clear()
-            self._links = LossyLinks()
+            self._links, self.upsets = LossyLinks(), {}
         elif plan := records.plan_of(record):
             self._speeds.keep_only(state.places, plan.replicas)
             if plan.scope == "full":
                 self._speeds.forget_samples()
                 self._round, self._next, self._timed_from = (0, -inf), None, {}
+
+    def _was_shared(self, entry: Entry, record: records.SitOut) -> bool:
+        """Whether other hosts had just gone in the same way. Their upsets are then taken back."""
+        shared = [
+            host
+            for host, each in self.upsets.items()
+            if host not in (record.upset, *record.hosts)
+            if entry.wall_ns - each[-1].wall_ns < TOGETHER_NS
+            if not each[-1].out_ns and _cause(each[-1].record) == _cause(record)
+        ]
+        for host in shared:
+            self.upsets[host].pop()
+        self.upsets = {host: each for host, each in self.upsets.items() if each}
+        return bool(shared)
 
     def look(self, now_s: float) -> None:
         """Takes a round once every host has had time to tell of a new step."""
@@ -324,6 +345,11 @@ class Laggards:
             replica not in state.replicas.unproven and self._speeds.has_kept_up(host, replica)
             for replica in replicas
         )
+
+
+def _cause(record: records.SitOut) -> str:
+    """In words, without its host."""
+    return record.reason.split("; ")[0].partition(": ")[2]
 
 
 def _is_another(record: records.SitOut, last: _Upset) -> bool:

@@ -13,7 +13,7 @@ from firstfault.attribution.verdict import Finding, Trouble, Verdict
 from firstfault.job import hostlist
 from firstfault.observe.supply import Supply
 from firstfault.pool.standing import cleared_by
-from firstfault.records import ASKED_FOR, Closing, Escalation, Plan, Trigger
+from firstfault.records import ASKED_FOR, Closing, Escalation, Plan, Suspect, Trigger
 from firstfault.recovery.closings import Closings, without_the_busy
 from firstfault.recovery.placement import Placement, places_of
 from firstfault.recovery.replicas import State
@@ -25,7 +25,7 @@ from firstfault.recovery.retries import (
     RestartCap,
     futile,
 )
-from firstfault.recovery.sanctions import Sanctions
+from firstfault.recovery.sanctions import Sanctions, has_record
 from firstfault.recovery.state import JobState
 from firstfault.recovery.writers import reboots
 
@@ -72,6 +72,7 @@ class Planner:
         self._closings = Closings(state, supply, verdicts)
         self._spared: set[str] = set()  # roots that the job cannot do without
         self._evicted: set[str] = set()  # by the record that this plan is for
+        self._lacks_hosts = False  # and nothing else holds the restart back
         closings = self.closings()
         cleared = {key for each in closings for key in cleared_by(each, verdicts[each.incident])}
         self._barred = state.standings.aside_without(cleared)
@@ -90,6 +91,18 @@ class Planner:
                 # Without this replica, the next would be given the same batch.
                 return Hold(finding.summary, AFTER_A_FIX)
         return self._restart("stalled_healing" if healing else "failure", reason)
+
+    def suspects_needed(self) -> Suspect | None:
+        """For a restart that lacks hosts: the origins that it could use if they passed their tests.
+
+        Those end their ranks, so only where a process is gone already, and the job cannot resume.
+        """
+        self.for_failure()
+        for closing in self.closings() if self._lacks_hosts else ():
+            aside = {h: why for h, why in closing.aside.items() if why.standing == "suspect"}
+            if aside and any(map(has_record, self._verdicts[closing.incident].findings)):
+                return Suspect(closing.incident, aside)
+        return None
 
     def for_eviction(self, hosts: Collection[str], reason: str) -> Plan | Hold | None:
         self._roots.update(hosts)
@@ -235,6 +248,7 @@ class Planner:
         hold = None if trigger in ASKED_FOR else cap.hold(self._roots, reason)
         plan = self._restart_all(trigger, escalation, reason)
         if isinstance(plan, Hold):
+            self._lacks_hosts = hold is None
             return hold or plan
         if hold and not (hold.until_spares and self._roots.isdisjoint(self._holders(plan))):
             return hold

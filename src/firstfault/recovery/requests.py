@@ -55,11 +55,11 @@ def resolve(
             has = state.standings.has
             clean = (h for h in request.hosts if not (has(h, "record") or has(h, "noted")))
             return replace(request, unrecorded=tuple(host for host in clean if host not in broken))
-        case records.QueueDiagnosis(fenced=True):  # one that trains is tested once it is idle
-            is_busy = state.running and not state.places.keys().isdisjoint(request.hosts)
-            return replace(request, fenced=not is_busy)
+        case records.QueueDiagnosis(fenced=True):  # no plan could take a holder out to be tested
+            stays = state.job.policy.observe_only and any(map(state.runs_ranks, request.hosts))
+            return replace(request, fenced=not stays)
         case records.QueueDiagnosis():
-            placed = (host for host in request.hosts if state.running and host in state.places)
+            placed = (host for host in request.hosts if state.runs_ranks(host))
             _refuse("only idle hosts are tested, so first evict", placed)
             unheard = (host for host in request.hosts if not roster.is_heard(host, now_s))
             _refuse("no agent is heard on", unheard)
@@ -107,6 +107,8 @@ def _stop(request: records.StopJob, state: JobState, roster: Roster) -> Record:
     if not state.running and state.ended == "stopped":
         return records.Note("stop", "the job had stopped already")
     _require_job(state)
+    if request.failure:
+        return records.End("failed", roster.checkpoint, failure=request.failure)
     # A job that cannot regroup has no vote at which to stop, and a stuck one gets to none.
     if request.now or not state.job.elastic or state.job.policy.observe_only:
         return records.End("stopped", roster.checkpoint)

@@ -12,15 +12,19 @@ from msgspec.structs import replace
 
 from firstfault import records
 from firstfault.effects import Now, Send
+from firstfault.job.spec import Job
 from firstfault.observe.roster import Roster
 from firstfault.pool.breaker import Breaker
 from firstfault.pool.conductor import Conductor
 from firstfault.pool.standing import is_fenced
 from firstfault.records import Closing, Record
+from firstfault.recovery import repeats
 from firstfault.recovery.sanctions import confirmation
 from firstfault.recovery.state import JobState
 from firstfault.recovery.supplies import Supplies
 from firstfault.recovery.witnesses import witnesses
+
+_ANY_JOB = Job(hosts=())
 
 
 def candidates(state: JobState, roster: Roster, now_s: float) -> list[str]:
@@ -54,15 +58,19 @@ def next_record(state: JobState, roster: Roster, now: Now) -> Record | None:
             why = f"{host} has a fatal record, or failed its health check"
             if closing := confirmation(state, host, why):
                 return records.Close((closing,))
+    if repeat := repeats.after_the_tests(state, now.wall_ns):
+        return repeat
     absent = (host for host, why in state.aside.items() if why.standing == "absent")
-    ready = [host for host in absent if roster.is_ready_spare(host, "", now.mono_s)]
+    ready = [host for host in absent if roster.is_ready_spare(host, state, _ANY_JOB, now.mono_s)]
     sound = reached(state, roster, ready, now.mono_s)
     return records.Return(tuple(host for host in ready if host in sound)) if sound else None
 
 
 class Diagnosing:
-    def __init__(self, state: JobState, roster: Roster, supplies: Supplies) -> None:
-        self._state = state
+    def __init__(
+        self, state: JobState, roster: Roster, supplies: Supplies, first_job: Job | None = None
+    ) -> None:
+        self._state, self._first_job = state, first_job
         self._conductor = Conductor(state, roster, supplies.idle, partial(reached, state, roster))
 
     def look(self, now_s: float) -> list[Send]:
@@ -70,13 +78,16 @@ class Diagnosing:
 
     def next_record(self, now: Now) -> Record | None:
         state, record = self._state, self._conductor.next_record(now)
-        if not isinstance(record, records.Diagnosed) or state.job.policy.observe_only:
+        job = state.job if state.begun else self._first_job or state.job
+        if not isinstance(record, records.Diagnosed) or job.policy.observe_only:
             return record
-        breaker, aside = Breaker(state.standings, state.job, now.wall_ns), {}
+        breaker, aside = Breaker(state.standings, job, now.wall_ns), {}
         closings: dict[int, Closing] = {}
-        for host, wanted in state.hosts.diagnoses.open[record.number].wanted.items():
-            if (found := record.conclusions[host]).outcome != "failed":
+        diagnoses = state.hosts.diagnoses
+        for host, found in record.conclusions.items():
+            if found.outcome != "failed":
                 continue
+            wanted = (diagnoses.testing(host) or diagnoses.latest[host]).wanted[host]
             reason = f"{host} failed its diagnosis: {found.reason}"
             aside[host] = breaker.quarantine(host, reason, wanted.incident)
             if closing := confirmation(state, host, reason):

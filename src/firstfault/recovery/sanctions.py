@@ -9,19 +9,21 @@
 | Claims any other `origin` | Is a suspect until it passes a diagnosis |
 | Is of an error that followed the job | Is cleared, with every host that was named for it |
 
-An absent host or a suspect comes back on probation, and a second origin then quarantines it. An
-origin counts only if it cost a restart, and not if a switch or a path explains it. Of ambiguous
-ones, two count against a host only if it is the one suspect that they share.
+An absent host or a suspect comes back on probation, and `repeats` says when a second origin then
+quarantines it. An origin counts only if it cost a restart, and not if a switch or a path explains
+it, or other hosts went away with it.
 
 Only a confirmed verdict strikes, and not hosts that went away together.
 """
 
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Mapping
 
 from firstfault.attribution.bundle import HANG
 from firstfault.attribution.verdict import Failure, Finding, Trouble, Verdict, claim_of
 from firstfault.pool.breaker import Breaker
+from firstfault.pool.outages import OUTAGES
 from firstfault.records import Aside, Closing, How
+from firstfault.recovery import repeats
 from firstfault.recovery.state import JobState
 
 _BY_RECORD: tuple[Trouble, ...] = ("broken", "crashed", "terminated", "lost", "raised", "recurring")
@@ -38,16 +40,6 @@ def is_away(finding: Finding) -> bool:
     return finding.trouble in _AWAY
 
 
-def _went_together(finding: Finding, verdict: Verdict) -> bool:
-    """Hosts that go away together have a switch or a power feed to blame."""
-    is_shared = len(verdict.hosts) > 1 or bool(verdict.switches)
-    return finding.trouble in ("absent", "lost") and is_shared
-
-
-def _suspects(host: str, finding: Finding) -> set[str]:
-    return set(finding.hosts) if finding.outcome == "ambiguous" else {host}
-
-
 def confirmation(state: JobState, host: str, reason: str) -> Closing | None:
     """For a host that has proved broken: confirms the verdict that only replaced it, if one did."""
     for each in state.standings.reasons.get(host, ()):
@@ -58,10 +50,11 @@ def confirmation(state: JobState, host: str, reason: str) -> Closing | None:
 
 
 def may_be_cleared(state: JobState, host: str) -> bool:
-    """Whether it is quarantined only for what may yet turn out to be the job's."""
+    """Whether it is quarantined only for what may yet turn out to be the job's, or another's."""
     reasons = state.standings.reasons.get(host, ())
     return not state.standings.has(host, "diagnosis") and all(
-        each.incident and _may_come_back(state, each.incident, bool(each.rests_on))
+        (each.aside and each.aside.in_doubt)
+        or (each.incident and _may_come_back(state, each.incident, bool(each.rests_on)))
         for each in reasons
         if each.kind == "record" or (each.aside and each.aside.standing == "quarantined")
     )
@@ -87,8 +80,9 @@ def _may_come_back(state: JobState, number: int, is_a_failure: bool) -> bool:
 class Sanctions:
     """Drafts what one record holds against hosts."""
 
-    def __init__(self, state: JobState, wall_ns: int) -> None:
+    def __init__(self, state: JobState, wall_ns: int, lost_together: Collection[str] = ()) -> None:
         self._state, self._standings = state, state.standings
+        self._wall_ns, self._lost_together = wall_ns, lost_together
         self._were_out: set[str] = set()  # a silence and the reboot that ends it are one outage
         self._oldest_ns = wall_ns - int(state.job.policy.strike_age_s * 1e9)
         self._breaker = Breaker(state.standings, state.job, wall_ns)
@@ -102,14 +96,16 @@ class Sanctions:
         struck: dict[str, None] = {}
         for finding in verdict.findings if not self._state.job.policy.observe_only else ():
             for host in finding.hosts if finding.trouble != "terminated" else ():
-                is_its_own = not _went_together(finding, verdict)
-                counts = self._runs_ranks(host) and is_its_own and finding.trouble != "cut"
+                if self._state.hosts.halted.get(host) == number:
+                    continue  # it was held against the host while the plan waited
+                is_its_own = not (finding.trouble in OUTAGES and self._is_shared(host, verdict))
+                counts = self._state.runs_ranks(host) and is_its_own and finding.trouble != "cut"
                 why = None if host in spared else self._aside(host, finding, number, counts)
                 if why:
                     aside[host] = why
                 stays = not why or why.standing == "absent" or finding.trouble == "crashed"
                 if confirmed and stays and is_its_own and self._is_news(host, finding.failure):
-                    is_an_outage = finding.trouble in ("absent", "lost")
+                    is_an_outage = finding.trouble in OUTAGES
                     if not (is_an_outage and host in self._were_out):
                         struck[host] = None
                     self._were_out.update([host] if is_an_outage else ())
@@ -132,29 +128,20 @@ class Sanctions:
             count, is_news = self.strikes(host) + 1, self._is_news(host, finding.failure)
             is_out = is_news and count >= self._state.job.policy.max_strikes
             return quarantine(host, f"strike {count}: {summary}", number) if is_out else None
-        suspects = _suspects(host, finding)
-        if counts and any(earlier & suspects == {host} for earlier in self._origins(host)):
-            return quarantine(host, f"not for the first time, {summary}", number)
-        is_absent = finding.trouble in ("absent", "lost") and finding.outcome == "attributed"
+        if counts and repeats.suspects_beside(host, finding) == {host}:
+            earlier = [each for _, each in repeats.origins(self._state, host, self._oldest_ns)]
+            if {host} in earlier:
+                return quarantine(host, f"{repeats.AGAIN}, {summary}", number)
+            if earlier:
+                return repeats.in_doubt(summary, number)
+        is_absent = finding.trouble in OUTAGES and finding.outcome == "attributed"
         return Aside("absent" if is_absent else "suspect", summary, number, True, counts)
 
-    def _runs_ranks(self, host: str) -> bool:
-        """If so, setting it aside takes a plan, or the job's end."""
-        return not self._state.replicas_on([host]).issubset(self._state.view.parked)
-
-    def _origins(self, host: str) -> Iterator[set[str]]:
-        """Of each that it is on probation for, the hosts at which that trouble may have begun."""
-        state = self._state
-        for origin in self._standings.of(host, "origin"):
-            if origin.incident is None or origin.wall_ns < self._oldest_ns:
-                continue
-            findings = state.incidents[origin.incident - 1].verdict.findings
-            suspects = _suspects(host, next(each for each in findings if host in each.hosts))
-            is_anothers = origin.incident in state.hosts.explained or any(
-                self._standings.has(other, "record") for other in suspects
-            )
-            if suspects == {host} or not is_anothers:
-                yield suspects
+    def _is_shared(self, host: str, verdict: Verdict) -> bool:
+        """Hosts that go away together have a switch or a power feed to blame."""
+        if len(verdict.hosts) > 1 or verdict.switches or host in self._lost_together:
+            return True
+        return self._state.hosts.outages.is_shared(host, self._wall_ns)
 
     def _is_news(self, host: str, failure: Failure | None) -> bool:
         """A rank that fails again in the same way, where it was, says no more against its host.

@@ -23,7 +23,8 @@ from firstfault.recovery.casebook import Casebook
 from firstfault.recovery.identity import Identity
 from firstfault.recovery.packed import PackedList
 from firstfault.recovery.replicas import Replicas
-from firstfault.recovery.upgrade import upgraded
+from firstfault.recovery.upgrade import upgraded, upgraded_closing
+from firstfault.wire.messages import Heartbeat
 
 MAX_SKIPPED_EPOCHS = 1 << 20
 PACK_EVERY = 256  # records, while incidents are open; otherwise after any
@@ -143,6 +144,20 @@ class JobState(Identity):
     def pool(self) -> list[str]:
         return self.hosts.pool(self.places)
 
+    def is_fit(self, host: str, beat: Heartbeat, job: Job) -> bool:
+        """Whether it would run that job's code, and has no failed test that is news.
+
+        Until a job runs, it is for `start` to refuse a host with another command.
+        """
+        command = beat.command if self.running else self.view.command
+        has_failed = beat.tested and self.hosts.unrecorded_failure(host, beat.tested, self.ledger)
+        return self.view.accepts(job, beat.code, command) and not has_failed
+
+    def runs_ranks(self, host: str) -> bool:
+        """Whether it is meant to. A holder of only parked replicas is as idle as a spare."""
+        is_parked = self.replicas_on([host]).issubset(self.view.parked)
+        return self.running and not is_parked and host not in self.hosts.halted
+
     def host_state(self, host: str) -> HostState:
         has_trained = self.running and not self.replicas_on([host]) <= self.replicas.untrained
         has_place = self.running and host in self.places
@@ -185,6 +200,10 @@ class JobState(Identity):
                 self._begin(record)
             case records.Ruling():
                 self.casebook.open(record, self.slot - 1, view.epoch, entry.wall_ns)
+                self.hosts.name(record.verdict, len(self.incidents), entry.wall_ns)
+            case records.Suspect():
+                verdict = self.incidents[record.incident - 1].verdict
+                self.hosts.suspect(record, verdict, entry.wall_ns)
             case records.SitOut():
                 self.replicas.sit_out(record, view, entry.step)
                 self._next_view(True)
@@ -200,6 +219,7 @@ class JobState(Identity):
             case records.Healed():
                 self.replicas.heal(record.replicas)
                 self._trained_lineage = self.view.lineage
+                self.hosts.outages.end(self._holders_of(record.replicas))
             case records.Finished():
                 self.replicas.finish(record.parts, self.topology)
             case records.Checkpointed():
@@ -229,17 +249,20 @@ class JobState(Identity):
         if plan := records.plan_of(record):
             self._carry_out(plan, entry.step)
         for closing in records.closings_of(record):
-            self._close(closing, entry.wall_ns)
+            verdict = self.incidents[closing.incident - 1].verdict
+            self._close(upgraded_closing(closing, entry, verdict), entry.wall_ns)
         if isinstance(record, records.Begin | records.End):
             for incident in self.casebook.cut_short(self.begun):
                 self._close(Closing(incident.number, "ended", ENDED_FIRST), entry.wall_ns)
+        if self.hosts.halted:
+            self._halt(is_new_view=self.view is not view)
         if self.view.lineage != view.lineage:
             self.writers = {}
         if self.view is not view:
             self._note_writers()
         if entry.lost:
             self._start_anew(entry)
-        self.hosts.age(entry.wall_ns - int(self.job.policy.strike_age_s * 1e9))
+        self.hosts.settle(self.places, entry.wall_ns - int(self.job.policy.strike_age_s * 1e9))
         self.casebook.follow(self.replicas, self.topology, entry.wall_ns)
         if not self.unsettled or self.slot % PACK_EVERY == 0:
             self.casebook.pack(self.begun)
@@ -255,6 +278,19 @@ class JobState(Identity):
         self.views = [replace(self.view, epoch=epoch)]
         self.checkpoint, self.checkpoint_folder = None, 0
 
+    def _halt(self, is_new_view: bool) -> None:
+        """A holder runs no ranks for as long as the plan that waits for its tests is held."""
+        held = {incident.number for incident in self.held()}
+        self.hosts.halted = {host: n for host, n in self.hosts.halted.items() if n in held}
+        if (halted := tuple(self.hosts.halted)) != self.view.halted:
+            if not is_new_view:
+                self._next_view(False, rescuer=self.view.rescuer)
+            self.views[-1] = replace(self.view, halted=halted)
+
+    def _holders_of(self, replicas: Iterable[int]) -> set[str]:
+        places = (place for replica in replicas for place in self.topology.places_of(replica))
+        return {self.view.holder(self.job, place) for place in places}
+
     def _note_writers(self) -> None:
         view = self.view
         if (lowest := next(filter(view.trains, range(self.job.dp)), None)) is not None:
@@ -268,7 +304,7 @@ class JobState(Identity):
         self.checkpoint, self.full_restarts = record.restore, 0
         first = View(number=number, epoch=epoch, regroup=number, lineage=epoch)
         first = replace(first, first_epoch=epoch, fresh=record.fresh, ledger=self.ledger)
-        first = replace(first, last_folder=self.checkpoint_folder)
+        first = replace(first, last_folder=self.checkpoint_folder, command=record.command)
         self.views = [
             replace(first, restore=record.restore, moved=record.moves, parked=record.parked)
         ]
@@ -308,7 +344,7 @@ class JobState(Identity):
             changes.update(generations=view.generations | dict.fromkeys(plan.replicas, plan.epoch))
         self._next_view(plan.scope == "full" or any(map(view.trains, plan.replicas)), **changes)
         self.places = self.view.places(self.job)
-        self.hosts.place(plan.moves.values())
+        self.hosts.place(self._holders_of({*plan.replicas}.difference(plan.parked)))
 
     def _next_view(self, at_once: bool, **changes: object) -> None:
         number = self.view.number + 1

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Collection
 
 from firstfault.effects import Now, Send
+from firstfault.job.spec import Job
 from firstfault.observe.roster import ENDED, Roster
 from firstfault.observe.supply import Supply
 from firstfault.pool.paths import DeadPaths
@@ -13,7 +14,7 @@ from firstfault.recovery.stranded import StrandedSpares
 from firstfault.recovery.writers import ended_below
 
 
-def is_unfit(host: str, code: str, state: JobState, roster: Roster) -> bool:
+def is_unfit(host: str, job: Job, state: JobState, roster: Roster) -> bool:
     """Whether its own word is that no rank should start there: in any place, old or new."""
     if (beat := roster.beats.get(host)) is None:
         return False
@@ -22,7 +23,7 @@ def is_unfit(host: str, code: str, state: JobState, roster: Roster) -> bool:
     is_noted = beat.duties and host in state.standings.noted
     is_idle = all(duty.phase in ENDED for duty in beat.duties)
     is_broken = beat.broken and is_news and not is_noted
-    return is_idle and (is_broken or code not in ("", beat.code))
+    return is_idle and (is_broken or beat.leaving or not state.is_fit(host, beat, job))
 
 
 def being_checked(state: JobState, roster: Roster, now_s: float) -> list[str]:
@@ -32,7 +33,7 @@ def being_checked(state: JobState, roster: Roster, now_s: float) -> list[str]:
         for host in sorted(roster.idle.intersection(state.places))
         if (beat := roster.beats[host]).begun == state.begun and not beat.healthy
         if any(map(state.view.trains, state.replicas_on([host])))
-        if roster.is_heard(host, now_s) and not is_unfit(host, state.job.code, state, roster)
+        if roster.is_heard(host, now_s) and not is_unfit(host, state.job, state, roster)
     ]
 
 
@@ -55,15 +56,20 @@ class Supplies:
         """The spares that are ready, in no order of preference."""
         state, roster = self._state, self._roster
         pool = (host for host in state.pool() if host not in self._stranded)
-        return [host for host in pool if roster.is_ready_spare(host, state.job.code, now.mono_s)]
+        return [host for host in pool if roster.is_ready_spare(host, state, state.job, now.mono_s)]
+
+    def apart(self, hosts: list[str], holders: Collection[str] = ()) -> list[str]:
+        """Those that may have places beside each other and the `holders`, despite dead paths."""
+        return self._paths.usable(hosts, self._state.hosts.paths, holders)
 
     def at(self, now: Now) -> Supply:
         state, roster, now_s, ready = self._state, self._roster, now.mono_s, self.idle(now)
         unheard = roster.missed_by_all(state, now_s)
         used = set(state.job.hosts)
         returned, struck = state.standings.returned_at_ns, state.standings.strikes
-        ready.sort(key=lambda h: (h in unheard, h in returned, h in struck, h in used))
-        ready = self._paths.usable(ready, state.hosts.paths, state.places)
+        tested = state.hosts.diagnoses.is_testing
+        ready.sort(key=lambda h: (h in unheard, h in returned, h in struck, tested(h), h in used))
+        ready = self.apart(ready, state.places)
         # This coordinator may have heard less than the ledger holds, and earlier ones get pruned.
         checkpoint = max(filter(None, (roster.checkpoint, state.checkpoint)), default=None)
         # A host with no ranks is in `idle`, and one with a rank that has ended is in `phases`.
@@ -72,8 +78,9 @@ class Supplies:
             ready,
             unheard,
             checkpoint,
+            lost_together=roster.lost_together(now_s),
             wall_ns=now.wall_ns,
-            unfit={host for host in resting if is_unfit(host, state.job.code, state, roster)},
+            unfit={host for host in resting if is_unfit(host, state.job, state, roster)},
             unready={host for host in resting if not roster.beats[host].healthy},
             dead=set(self._parts_that_are("down", "terminated")),
             finished=self.finished(),

@@ -27,9 +27,7 @@ class Unstarted:
         return [
             host
             for host in state.places
-            if (
-                unheard_s.get(host, 0.0) >= limit_s or is_unfit(host, state.job.code, state, roster)
-            )
+            if (unheard_s.get(host, 0.0) >= limit_s or is_unfit(host, state.job, state, roster))
             and self._owes_ranks(host)
         ]
 

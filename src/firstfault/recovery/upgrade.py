@@ -3,6 +3,8 @@
 Formats 1 and 2 gave every job three restarts by default. An unchanged script must now ask. Under
 format 3, a `start` of the last job copied that default.
 
+Before format 5 no absence said whether it counted. Any that a host had to itself did.
+
 Format 1 had no closings: what a verdict meant for its hosts followed from the verdict alone. Its
 findings had no `trouble` either.
 """
@@ -45,6 +47,13 @@ def upgraded(entry: records.Entry, state: JobState) -> Record:
             if entry.format <= 2 or is_copy:
                 return replace(record, job=job)
     return _from_format_1(record, state) if entry.format == 1 else record
+
+
+def upgraded_closing(closing: Closing, entry: records.Entry, verdict: Verdict) -> Closing:
+    if entry.format > 4 or len(verdict.hosts) > 1 or verdict.switches:
+        return closing
+    aside = {host: replace(why, counts=why.returns) for host, why in closing.aside.items()}
+    return replace(closing, aside=aside)
 
 
 def _from_format_1(record: Record, state: JobState) -> Record:

@@ -104,14 +104,19 @@ class Upkeep:
         self, job: Job, restore: Checkpoint | None, now_s: float, missing: Collection[str] = ()
     ) -> records.Begin | Hold:
         state, roster = self._state, self._roster
-        barred = {host for host in job.hosts if is_unfit(host, job.code, state, roster)}
+        barred = {host for host in job.hosts if is_unfit(host, job, state, roster)}
         barred.update(state.standings.unplaceable, state.removed, missing)
-        spares = [host for host in job.spares if roster.is_ready_spare(host, job.code, now_s)]
-        record = begin(job, restore, barred, spares)
+        spares = [host for host in job.spares if roster.is_ready_spare(host, state, job, now_s)]
+        fit = [host for host in (*job.hosts, *spares) if host not in barred]
+        far_ends = set(fit).difference(self._supplies.apart(fit))
+        record = begin(job, restore, barred | far_ends, spares)
+        if far_ends and isinstance(record, Hold):
+            ends = hostlist.brief(sorted(far_ends))
+            return Hold(record.reason, f"a path to {ends} is dead, so mend it or add spares")
         if not isinstance(record, Hold):
             return record
         unlisted = set(state.known).difference(barred, job.hosts, job.spares)
-        ready = sorted(host for host in unlisted if roster.is_ready_spare(host, job.code, now_s))
+        ready = sorted(host for host in unlisted if roster.is_ready_spare(host, state, job, now_s))
         if not ready:
             return record
         are = "are" if ready[1:] else "is"

@@ -32,6 +32,8 @@ def hosts_of(record: records.Record, state: JobState) -> Iterable[str]:
             return record.conclusions
         case records.ClockSet():
             return record.readings
+        case records.Suspect():
+            return record.aside
         case records.SetAside():
             return {*record.aside, *record.noted, *record.observed}
         case records.Release() | records.Evict() | records.Return() | records.QueueDiagnosis():
@@ -69,6 +71,10 @@ def _record_text(record: records.Record, incidents: int) -> str:
         case records.Diagnose(hosts, partners):
             helped = f", with the help of {hostlist.brief(partners)}" if partners else ""
             return f"diagnosing {hostlist.brief(hosts)}{helped}"
+        case records.Suspect(number, aside):
+            return f"{hostlist.brief(aside)} to be diagnosed, as incident {number} has no spare"
+        case records.Exchanged(number):
+            return f"diagnosis {number}: only the site's command is left"
         case records.Diagnosed():
             return conclusions(record)
         case records.SetAside(aside, noted):

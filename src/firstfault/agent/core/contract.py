@@ -1,6 +1,7 @@
 """What goes into the agent's core, and the effects that come out."""
 
 from collections.abc import Callable
+from math import inf
 from typing import Literal, Protocol
 
 from msgspec import Struct
@@ -11,7 +12,7 @@ from firstfault.evidence.batch import Batch
 from firstfault.evidence.clock import Setting
 from firstfault.evidence.events import Event
 from firstfault.evidence.positions import BlockedOn, RankState
-from firstfault.job.diagnosis import Test
+from firstfault.job.diagnosis import Test, TestResult
 from firstfault.job.spec import Job, Timing
 from firstfault.job.view import Checkpoint, View
 from firstfault.rank.progress import Progress
@@ -28,8 +29,13 @@ class Settings(Struct, frozen=True, kw_only=True):
     code: str = ""  # the digest of what this host would run
     command: str = ""  # likewise, of its ranks' command line
     checks_health: bool = False  # an idle host is unhealthy until `on_health` says otherwise
+    health_lasts_s: float = inf  # for which a pass vouches
     max_spool_bytes: int = 64 << 20  # of unacknowledged bulk batches, compressed
     timing: Timing = Timing()  # until it has a job; see `timing_before`
+
+    @property
+    def digests(self) -> tuple[str, str]:
+        return self.code, self.command
 
 
 # (rank, generation) -> what that process last published, even if it has since died.
@@ -146,6 +152,7 @@ class Memory(Struct, frozen=True, kw_only=True):
     checkpoint: Checkpoint | None = None
     checkpoint_folder: int = 0
     setting: Setting = Setting()  # the wall clock's latest jump
+    failed_test: TestResult | None = None  # the ledger may not have heard of it
 
 
 class Ping(Struct, frozen=True, array_like=True, gc=False, tag="ping"):

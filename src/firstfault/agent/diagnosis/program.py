@@ -2,6 +2,9 @@
 
 It may run under the ranks' Python, so it imports nothing of firstfault's, and PyTorch only if that
 is there. It writes a line `began` once it has loaded, and then a line with an outcome and a detail.
+One end of an exchange first writes `waiting` and `met`. Its agent times the wait between those,
+since only coordinators can tell when the other end has loaded.
+
 Only a wrong result, a device's error, a failed transfer or the site's own word is a failure. Any
 other error is inconclusive, since a sound host with broken software would give it too.
 """
@@ -30,8 +33,6 @@ CPU_SIZE, GPU_SIZE = 512, 2048
 PRODUCTS = 4
 SUMMED_NUMBERS = 1 << 22
 SENT_BYTES = 1 << 23
-MEET_S = 20.0  # for the other host to start its side
-LOAD_S = 120.0  # for it to load PyTorch
 TRANSFER_S = 30.0
 MAX_QUOTED_CHARS = 200
 
@@ -41,19 +42,19 @@ _OF_A_DEVICE = (
 )  # fmt: skip
 
 Result = tuple[str, str]
-Begin = Callable[[], None]
+Say = Callable[[str], None]
 
 
 class Failed(Exception):
     """The test has shown a fault."""
 
 
-def compute(request: dict[str, Any], begin: Begin) -> Result:
+def compute(request: dict[str, Any], say: Say) -> Result:
     import numpy
 
     torch: Any = _torch() if _fitted_gpus() else None
     gpus = _gpus(torch)
-    begin()
+    say("began")
     for gpu in gpus:
         for kind in (torch.float32, torch.float16, torch.bfloat16):
             check_products(partial(_on_gpu, torch, gpu, kind), GPU_SIZE, f"GPU {gpu} in {kind}")
@@ -83,11 +84,11 @@ def _on_gpu(torch: Any, gpu: int, kind: Any, a: Any, b: Any) -> Any:
     return (left @ right).float().cpu().numpy()
 
 
-def local(request: dict[str, Any], begin: Begin) -> Result:
+def local(request: dict[str, Any], say: Say) -> Result:
     if (torch := _torch()) is None:
         return "skipped", "there is no PyTorch"
     gpus = _gpus(torch)
-    begin()
+    say("began")
     if len(gpus) > 1:
         tensors = [_addend(torch, gpu).to(f"cuda:{gpu}") for gpu in gpus]
         torch.cuda.nccl.all_reduce(tensors)
@@ -100,20 +101,22 @@ def local(request: dict[str, Any], begin: Begin) -> Result:
     return "passed", "over Gloo"
 
 
-def peer(request: dict[str, Any], begin: Begin) -> Result:
+def peer(request: dict[str, Any], say: Say) -> Result:
     """A failure here is of the pair, and only the coordinators can tell whose it is."""
     try:
-        with _meet(request) as link:
+        with _meet(request, say) as link:
+            say("met")
             _exchange(link, request["id"], request["listens"])
-            return "passed", _sum_with_peer(link, int(not request["listens"]), begin)
+            return "passed", _sum_with_peer(link, int(not request["listens"]), say)
     except (TimeoutError, ConnectionError) as error:
         raise Failed(f"the transfer failed: {error}") from error
 
 
-def _meet(request: dict[str, Any]) -> socket.socket:
+def _meet(request: dict[str, Any], say: Say) -> socket.socket:
     """Probes open connections to this port too, so the other host must first name the test."""
     address, name = (request["host"], request["port"]), _digest(request["id"], 32)
     family, *_ = socket.getaddrinfo(*address)[0]  # a failed look-up is inconclusive
+    say("waiting")
     if request["listens"]:
         with socket.create_server(address, family=family) as server:
             server.settimeout(1.0)
@@ -122,15 +125,13 @@ def _meet(request: dict[str, Any]) -> socket.socket:
 
 
 def _keep_trying(connect: Callable[[], socket.socket], name: bytes) -> socket.socket:
-    until_s = time.monotonic() + MEET_S
-    while time.monotonic() < until_s:
+    while True:
         with suppress(OSError), connect() as link:
             link.settimeout(2.0)
             link.sendall(name)
             if _receive(link, len(name)) == name:
                 return link.dup()
         time.sleep(0.05)
-    raise TimeoutError(f"the other host was not met within {MEET_S:g} s")
 
 
 def _exchange(link: socket.socket, test: str, first: bool) -> None:
@@ -143,15 +144,15 @@ def _exchange(link: socket.socket, test: str, first: bool) -> None:
             raise Failed("the bytes that came were wrong")
 
 
-def _sum_with_peer(link: socket.socket, rank: int, begin: Begin) -> str:
+def _sum_with_peer(link: socket.socket, rank: int, say: Say) -> str:
     """Over the best transport that both have. Returns which that was."""
     torch = _torch()
     own = -1 if torch is None else len(_gpus(torch))
-    link.settimeout(LOAD_S)
+    link.settimeout(None)  # the other host loads PyTorch, which says nothing of either
     gpus = min(own, _swap(link, own))
     if gpus < 0:
         return "over TCP only, for want of PyTorch"
-    begin()
+    say("began")
     dist, limit = torch.distributed, timedelta(seconds=TRANSFER_S)
     here, there = link.getsockname()[0], link.getpeername()[0]
     try:
@@ -196,8 +197,8 @@ def _check_sum(torch: Any, tensor: Any, ranks: int) -> None:
         raise Failed(f"a sum over {ranks} ranks was wrong on {tensor.device}")
 
 
-def site(request: dict[str, Any], begin: Begin) -> Result:
-    begin()
+def site(request: dict[str, Any], say: Say) -> Result:
+    say("began")
     name, last = request["command"][0], b""
     with subprocess.Popen(
         request["command"], stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
@@ -272,10 +273,10 @@ def _quoted(said: object) -> str:
     return "".join(c if c.isprintable() else " " for c in str(said)[:MAX_QUOTED_CHARS])
 
 
-def run(request: dict[str, Any], begin: Begin) -> Result:
+def run(request: dict[str, Any], say: Say) -> Result:
     tests = {"compute": compute, "local": local, "peer": peer, "site": site}
     try:
-        return tests[request["kind"]](request, begin)
+        return tests[request["kind"]](request, say)
     except Failed as failure:
         return "failed", str(failure)
     except Exception as error:
@@ -292,5 +293,5 @@ if __name__ == "__main__":
     threading.Thread(target=_end_with_the_agent, daemon=True).start()
     say = partial(print, file=os.fdopen(os.dup(1), "w", encoding="utf-8"), flush=True)
     os.dup2(2, 1)  # libraries print there
-    say(*run(json.loads(sys.argv[1]), partial(say, "began")))
+    say(*run(json.loads(sys.argv[1]), say))
     os._exit(0)  # a device that has hung would hold up a clean exit

@@ -13,6 +13,7 @@ from typing import Protocol, cast
 
 import structlog
 
+from firstfault import tasks
 from firstfault.config.agent import AgentTable
 from firstfault.job.diagnosis import Test, TestOutcome, TestResult
 from firstfault.wire.peers import Address
@@ -24,6 +25,7 @@ TEST_S = 180.0  # for a built-in test, which takes a few seconds
 _log = structlog.get_logger()
 
 Report = Callable[[TestResult], None]
+SoFar = Callable[[TestOutcome], None]
 
 
 class Runner(Protocol):
@@ -48,7 +50,7 @@ class TestProcesses:
 
     def start(self, test: Test, report: Report) -> None:
         self.stop()
-        self._task = asyncio.get_running_loop().create_task(self._run(test, report))
+        self._task = tasks.start(self._run(test, report))
 
     def stop(self) -> None:
         if self._task:
@@ -56,12 +58,13 @@ class TestProcesses:
             self._task = None
 
     async def _run(self, test: Test, report: Report) -> None:
-        result = TestResult(test, *await self._outcome(test))
+        result = TestResult(
+            test, *await self._outcome(test, lambda word: report(TestResult(test, word)))
+        )
         _log.info("a test ended", test=test.id, outcome=result.outcome, detail=result.detail)
-        # Not from this task, in which an error would go unseen.
-        asyncio.get_running_loop().call_soon(report, result)
+        report(result)
 
-    async def _outcome(self, test: Test) -> tuple[TestOutcome, str]:
+    async def _outcome(self, test: Test, so_far: SoFar) -> tuple[TestOutcome, str]:
         if test.kind == "site" and not self._settings.diagnosis:
             return "skipped", "agent.diagnosis names no command"
         python = self._python()
@@ -74,7 +77,7 @@ class TestProcesses:
             return "inconclusive", f"{python} cannot be run: {error.strerror}"
         try:
             limit_s = self._settings.diagnosis_timeout_s if test.kind == "site" else TEST_S
-            return await _follow(process, limit_s)
+            return await _follow(process, limit_s, so_far)
         finally:
             with suppress(ProcessLookupError, PermissionError):
                 os.killpg(process.pid, signal.SIGKILL)
@@ -96,7 +99,9 @@ class TestProcesses:
         return request
 
 
-async def _follow(process: asyncio.subprocess.Process, limit_s: float) -> tuple[TestOutcome, str]:
+async def _follow(
+    process: asyncio.subprocess.Process, limit_s: float, so_far: SoFar
+) -> tuple[TestOutcome, str]:
     """The program says when the test itself begins. Only a hang after that is a failure."""
     output = cast(asyncio.StreamReader, process.stdout)
     late: tuple[TestOutcome, str] = "inconclusive", f"it had not begun after {LOAD_S:g} s"
@@ -110,6 +115,8 @@ async def _follow(process: asyncio.subprocess.Process, limit_s: float) -> tuple[
             return "inconclusive", f"its process ended with status {await process.wait()}"
         word, _, detail = line.decode(errors="replace").strip().partition(" ")
         match word:
+            case "waiting" | "met":
+                so_far(word)
             case "began":
                 late, wait_s = ("failed", f"it hung for {limit_s:g} s"), limit_s
             case "passed" | "failed" | "inconclusive" | "skipped":

@@ -1,10 +1,11 @@
 """Reads what may block, such as a dead adapter's counters, without holding up the agent."""
 
-import threading
 import time
 from collections.abc import Callable
 from math import inf
 from typing import Generic, TypeVar
+
+from firstfault import tasks
 
 T = TypeVar("T")
 
@@ -21,7 +22,10 @@ class Background(Generic[T]):
         """Never waits. It begins another read if one is due."""
         if time.monotonic() >= self._due_at_s:
             self._due_at_s = inf
-            threading.Thread(target=self._run, daemon=True).start()
+            try:
+                tasks.start_thread("read", self._run)
+            except OSError:
+                self._due_at_s = time.monotonic() + self._gap_s
         return self._latest
 
     def _run(self) -> None:

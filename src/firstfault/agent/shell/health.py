@@ -11,6 +11,7 @@ from typing import IO
 
 import structlog
 
+from firstfault import tasks
 from firstfault.config.agent import AgentTable
 
 MAX_QUOTED_BYTES = 200
@@ -27,23 +28,21 @@ class HealthCheck:
     def set_idle(self, idle: bool) -> None:
         """A check that is still running when ranks start is ended: it may hold their devices."""
         if idle and self._task is None:
-            self._task = asyncio.get_running_loop().create_task(self._repeat())
+            self._task = tasks.start(self._repeat())
         elif not idle and self._task is not None:
             self._task.cancel()
             self._task = None
 
     async def _repeat(self) -> None:
         while True:
-            trouble = await self._run()
+            try:
+                trouble = await self._run()
+            except Exception as error:  # such as a temporary folder that has turned read-only
+                trouble = f"it could not be run: {error}"
             if trouble:
                 _log.warning("the health check failed", reason=trouble)
-            # Not from this task, in which an error would go unseen.
-            asyncio.get_running_loop().call_soon(self._tell, asyncio.current_task(), trouble)
-            await asyncio.sleep(self._settings.health_interval_s)
-
-    def _tell(self, task: object, trouble: str) -> None:
-        if task is self._task:
             self._report(trouble)
+            await asyncio.sleep(self._settings.health_interval_s)
 
     async def _run(self) -> str:
         """Why it failed, with the last line that it printed, or nothing."""

@@ -94,6 +94,7 @@ def settings_for(config: Config, host: str, spare: bool) -> Settings:
         code=_digest(table.code_file) if table.code_file else "",
         command=command_digest(table.command),
         checks_health=bool(table.health_check),
+        health_lasts_s=table.health_interval_s + table.health_timeout_s,
         timing=timing_before(config.job_spec()),
         max_spool_bytes=table.spool_mib << 20,
     )
