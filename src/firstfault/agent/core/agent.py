@@ -11,6 +11,7 @@ from math import inf
 
 from msgspec.structs import replace
 
+from firstfault.agent.core.checkup import Checkup
 from firstfault.agent.core.contract import (
     Announce,
     Board,
@@ -79,7 +80,7 @@ class Agent:
         self._hardware = Hardware(inventory, self._supervisor, memory)
         self._prober = Prober(self._pauses, self._out)
         self._handshaker = Handshaker(self._out)
-        self._tester = Tester(self._out)
+        self._tester = Tester(self._out, incarnation, memory.failed_test)
         self.pace = Pace(settings.host)
         self._recorder = Recorder(
             settings, incarnation, self._prober.relayed, self.pace, self._out, memory.setting
@@ -102,9 +103,7 @@ class Agent:
         adopted = tuple((started.rank, started.generation) for started in memory.started)
         old = memory.from_first_release
         self._from_first_release = adopted if old is None else old
-        # None: the check has not run since the host last had ranks.
-        self._passed_check: bool | None = None if settings.checks_health else True
-        self._why_unwell = ""
+        self._checkup = Checkup(settings)
         self._has_run = -1  # the latest generation of which it has seen a rank run
         self._vitals = Vitals(self._supervisor, self._pauses)
         self._pulse = Pulse(
@@ -128,6 +127,10 @@ class Agent:
     def idle(self) -> bool:
         """No rank process is left on this host."""
         return all(p.ended or p.missing for p in self._supervisor.processes.values())
+
+    @property
+    def _may_be_tested(self) -> bool:
+        return self.idle and not self._supervisor.has_ranks_to_start
 
     @property
     def is_being_tested(self) -> bool:
@@ -196,7 +199,7 @@ class Agent:
             if message.refresh:
                 self._reporter.refresh(now.mono_s)
             if message.test:
-                self._tester.ask(message.test, self.idle, now.mono_s)
+                self._tester.ask(message.test, self._may_be_tested, now.mono_s)
         else:
             return self._leave(now, look=self._on_orders(message, now))
         return self._leave(now)
@@ -290,19 +293,21 @@ class Agent:
                 self._supervisor.forget(process)
             else:
                 self._judge(process, code, now)
-            if self._settings.checks_health and self.idle:
-                self._passed_check = None
+            if self.idle:
+                self._checkup.forget()
             self._obey(now)
         return self._leave(now, look=True)
 
     def on_tested(self, result: TestResult, now: Now) -> list[Effect]:
         self._enter(now)
-        self._tester.on_result(result, self.idle, now.mono_s)
+        self._tester.on_result(result, self._may_be_tested, now.mono_s)
+        if result.convicts:
+            self._remember(sync=True)
         return self._leave(now, look=True)
 
     def on_health(self, passed: bool, now: Now, why_not: str = "") -> list[Effect]:
         self._enter(now)
-        self._passed_check, self._why_unwell = passed, why_not
+        self._checkup.note(passed, why_not, now.mono_s)
         self._obey(now)
         return self._leave(now, look=True)
 
@@ -354,11 +359,12 @@ class Agent:
             self._remember(sync=self._sync_at_s <= now_s)
         if look:
             sound = not self._hardware.broken and not self._ports.down_at_s
-            healthy = sound and (self._passed_check or not self.idle)
-            failed_check = self._passed_check is False and self.idle
+            is_checked = self._checkup.vouches(now_s, is_paused=self.is_being_tested)
+            healthy = sound and (is_checked or not self.idle)
+            failed_check = self._checkup.has_failed and self.idle
             self._pulse.broken = self._hardware.broken or failed_check
-            self._pulse.unwell = self._why_unwell if failed_check else ""
-            self._tester.look(self.idle, now_s)
+            self._pulse.unwell = self._checkup.why_not if failed_check else ""
+            self._tester.look(self._may_be_tested, now_s)
             self._pulse.stuck = reporter.long_stuck
             self._pulse.untold, self._pulse.tested = reporter.untold, self._tester.results
             self._out += self._pulse.beat(self._orders, healthy, self._triage.errors, now)
@@ -429,9 +435,9 @@ class Agent:
             return
         # A host that has run this job's ranks need not wait for the check that their end began.
         self._note_running()
-        may_skip = self._passed_check is None and self._has_run >= self._orders.view.first_epoch
-        is_checked = bool(self._passed_check) or may_skip or not self.idle
-        may_start = is_checked and self._job.code in ("", self._settings.code)
+        may_skip = self._checkup.is_pending and self._has_run >= self._orders.view.first_epoch
+        is_checked = self._checkup.vouches(now.mono_s) or may_skip or not self.idle
+        may_start = is_checked and self._view.accepts(self._job, *self._settings.digests)
         effects, lost = self._supervisor.obey(self._job, self._orders, may_start, now.mono_s)
         self._note_running()
         if lost:
@@ -514,5 +520,6 @@ class Agent:
             checkpoint_folder=self._pulse.checkpoint_folder,
             from_first_release=self._from_first_release,
             setting=self._recorder.remembered(),
+            failed_test=self._tester.failure,
         )
         self._out.append(Remember(self._hardware.remembered(memory), sync))

@@ -22,6 +22,7 @@ _LEAST_ADVANCED_FIRST: tuple[Phase, ...] = ("down", "loading", "ready", "trainin
 
 class Supervisor:
     def __init__(self, host: str, board: Board) -> None:
+        self.has_ranks_to_start = False
         self._host = host
         self._board = board
         self._first_place: int | None = None
@@ -89,6 +90,7 @@ class Supervisor:
                 effects.append(StartRank(*key))
         for process in lost:
             process.missing, process.ended, self.changed = False, "crashed", True
+        self.has_ranks_to_start = not wanted.keys() <= self.processes.keys()
         self._list()
         return effects, lost
 
@@ -115,7 +117,7 @@ class Supervisor:
     def _wanted(self, job: Job, view: View) -> dict[tuple[int, int], int]:
         """(rank, generation) -> replica."""
         place = self._place(job, view)
-        if place is None:
+        if place is None or self._host in view.halted:
             return {}
         topology = Topology(job)
         replicas = {rank: topology.replica(rank) for rank in topology.ranks_at(place)}

@@ -60,7 +60,7 @@ class Drafter:
         self._stopwatch, self._bookkeeper = stopwatch, bookkeeper
         self._fatal_records = FatalRecords(state, first_job)
         self._wrong_numbers = WrongNumbers(state, roster, supplies)
-        self._diagnosing = Diagnosing(state, roster, supplies)
+        self._diagnosing = Diagnosing(state, roster, supplies, first_job)
         self._ending = JobEnd(state, roster)
         self._upkeep = Upkeep(state, roster, supplies, first_job, sit_outs.apart)
         self._requests: dict[str, tuple[Request, str]] = {}  # by id, each with who asked
