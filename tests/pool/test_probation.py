@@ -5,7 +5,6 @@ from msgspec.structs import replace
 
 from firstfault import records
 from firstfault.pool.lifecycle import MOVES, HostState
-from firstfault.recovery import repeats
 from tests.pool.ledgers import diagnose, refill, to_be_drained
 from tests.recovery.test_planner import Cluster, verdict
 
@@ -103,8 +102,6 @@ def test_two_ambiguous_origins_count_only_if_they_single_a_host_out(second, outc
     cluster = back_after(either("h2", "h3"), **outcomes)
     cluster.fail(either(*second))
     diagnose(cluster, **dict.fromkeys(second, "passed"))
-    if record := repeats.after_the_tests(cluster.state, cluster.wall_ns):
-        cluster.apply(record)
     assert "h3" not in to_be_drained(cluster)
     assert [host for host, why in cluster.state.aside.items() if not why.returns] == quarantined
 

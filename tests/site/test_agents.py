@@ -24,15 +24,19 @@ def test_stalled_agents_are_not_blamed_for_trouble_elsewhere(start, trouble):
     if trouble == HANG:
         assert (site.named(), site.plans()) == ([["h7"]], [("partial", [3])])
         assert site.aside() in ({"h7": "suspect"}, {})  # it may have passed its diagnosis already
+        assert "h7 suspect" in site.command("history")
     else:
         assert (site.named(), site.aside(), site.restarted()) == ([], {}, [])
 
 
 def test_a_stalled_agent_is_not_blamed_when_its_replica_sits_out(start):
     site = start(pp=1)
-    site.request("h1", "time.sleep(5)")
+    gate = site.folder / "gate"
+    site.request("h1", f"while not os.path.exists({str(gate)!r}): time.sleep(0.1)")
     site.until("h1 pauses", lambda: site.has_obeyed("h1"))
     site.agents["h1"].send_signal(signal.SIGSTOP)
+    site.trains([0, 2], steps=3)
+    gate.touch()
     site.trains([0, 2], steps=TWENTY_SECONDS)
     site.agents["h1"].send_signal(signal.SIGCONT)
     site.is_well()

@@ -16,6 +16,7 @@ Role = Literal["hardware", "software", "link", "symptom", "benign", "report", "m
 SYMPTOM_ROLES: tuple[Role, ...] = ("link", "symptom")  # trouble that may have begun elsewhere
 ERROR_ROLES: tuple[Role, ...] = ("hardware", "software", *SYMPTOM_ROLES)
 LINK_ERROR = "nvlink_error"
+COVERED = "covered_record"  # a fatal line that a release has voided, though it may be the later
 LAST_POSITIONS = "last"  # the kind of the report that an agent makes as it stops ranks
 
 Cause = Literal[

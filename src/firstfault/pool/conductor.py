@@ -161,7 +161,7 @@ class Conductor:
             pair = queue[host].pair
             hosts = [host, pair] if pair in due else [host]
             partners = [pair] if pair in spares and pair not in due else []
-            partners += [h for h in reversed(spares) if h != pair and h not in queue][:PARTNERS]
+            partners += self._partners(host, [h for h in spares if h != pair and h not in queue])
             others = (other for other in due if other not in hosts and not queue[other].pair)
             hosts += list(others)[: max(0, PARTNERS + 1 - len(hosts) - len(partners))]
             is_short = len(hosts) + len(partners) <= PARTNERS
@@ -169,6 +169,16 @@ class Conductor:
             if not awaits_one or self._waited_s(host, now_s) >= LAPSE_S:
                 return self._diagnose(hosts, partners)
         return None
+
+    def _partners(self, host: str, spares: list[str]) -> list[str]:
+        """Spares often share a switch, whose fault passes for the host's if both are behind it.
+
+        So one is the host's nearest neighbour in the job's list, if any of those is idle.
+        """
+        at = {each: index for index, each in enumerate(self._state.job.hosts)}
+        listed = sorted(filter(at.__contains__, spares), key=lambda h: abs(at[h] - at.get(host, 0)))
+        others = [*(h for h in reversed(spares) if h not in at), *listed]
+        return list(dict.fromkeys([*listed[:1], *others]))[:PARTNERS]
 
     def _due(self, idle: list[str], spares: set[str], now_s: float) -> list[str]:
         """Suspects come first. An absent host returns to the pool before it is tested.

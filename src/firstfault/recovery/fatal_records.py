@@ -7,6 +7,7 @@
 | Is of a host that the job does not list, or no job runs | A quarantine, so that it is drained |
 | Is the same, but under observe-only | A reason that keeps its host out, and drains nothing |
 | Is of a link, and came as another host's GPU died | An *echo*, which counts for nothing |
+| Was in the backlog of an agent that was down at its release | A suspicion, until a test passes |
 
 Every other fatal record gets a verdict, whose closing sets the host aside.
 """
@@ -17,7 +18,7 @@ from math import inf
 from firstfault import records
 from firstfault.attribution.records import LINK_MOMENT_S
 from firstfault.effects import Now
-from firstfault.evidence.events import LINK_ERROR, Event
+from firstfault.evidence.events import COVERED, LINK_ERROR, Event
 from firstfault.evidence.positions import NotedRecord
 from firstfault.job.spec import Job
 from firstfault.recovery.sanctions import Sanctions, confirmation
@@ -26,6 +27,7 @@ from firstfault.recovery.state import JobState
 MAX_QUOTED_CHARS = 300
 ECHO_NS = 2 * 10**9  # by two hosts' clocks. If they are further apart, both hosts are convicted
 MAX_ROOTS = 64
+IN_A_BACKLOG = "it logged a fatal line while its agent was down, maybe after its release"
 
 _OF_A_DEAD_GPU = ("gpu_off_bus", "gsp_", "ecc_uncorrectable", "ecc_uncontained")
 
@@ -37,11 +39,14 @@ class FatalRecords:
         self._convicting: dict[str, Event] = {}
         self._noting: dict[str, Event] = {}
         self._of_links: dict[str, Event] = {}
+        self._covered: dict[str, Event] = {}
         self._roots: deque[Event] = deque(maxlen=MAX_ROOTS)  # the latest of dead GPUs
         self._linked_at_s = -inf  # when a link's error was last news
 
     def add(self, event: Event, now_s: float) -> None:
-        if event.is_link_record:
+        if event.kind == COVERED:
+            _keep_latest(self._covered, event)
+        elif event.is_link_record:
             _keep_latest(self._of_links, event)
             self._linked_at_s = now_s
             if (noted := self._noting.get(event.host)) and _notes_a_link(noted):
@@ -58,11 +63,11 @@ class FatalRecords:
             _keep_latest(self._noting, event)
 
     def forget_after(self, slot: int) -> None:
-        for events in (self._convicting, self._noting, self._of_links):
+        for events in (self._convicting, self._noting, self._of_links, self._covered):
             for host in [host for host, event in events.items() if event.slot > slot]:
                 del events[host]
 
-    def next_record(self, now: Now) -> records.SetAside | None:
+    def next_record(self, now: Now) -> records.SetAside | records.QueueDiagnosis | None:
         """It goes before any verdict, which might clear the host's other reasons and place it."""
         state, standings = self._state, self._state.standings
         self._convicting = {h: e for h, e in self._convicting.items() if self._is_news(e)}
@@ -73,8 +78,8 @@ class FatalRecords:
             if not 0 < _link_ns(event) <= state.echoed.get(host, 0)
         }
         self._of_links = {h: e for h, e in self._of_links.items() if self._is_news(e)}
-        if echoes := self._echoes():
-            return echoes
+        if record := self._echoes() or self._doubts():
+            return record
         of_links = self._of_links if self._links_have_settled(now.mono_s) else {}
         fatal = {
             host: _words(host, event)
@@ -120,6 +125,20 @@ class FatalRecords:
             return None
         last_ns = max(at_ns for _, _, at_ns in found)
         return records.SetAside(echoes={h: root for h, root, _ in found}, echoes_to_ns=last_ns)
+
+    def _doubts(self) -> records.QueueDiagnosis | None:
+        """Once for each release."""
+        state = self._state
+        self._covered = {
+            host: event
+            for host, event in self._covered.items()
+            if event.slot > state.slot
+            or (host in state.hosts.lately_released and event.slot >= state.released[host])
+        }
+        due = tuple(host for host, event in self._covered.items() if event.slot <= state.slot)
+        if not due or state.job.policy.observe_only:
+            return None
+        return records.QueueDiagnosis(due, IN_A_BACKLOG, fenced=True)
 
     def _links_have_settled(self, now_s: float) -> bool:
         return now_s - self._linked_at_s >= LINK_MOMENT_S

@@ -75,6 +75,7 @@ class Laggards:
         self._next: tuple[int, float] | None = None  # a later step, and when it was first seen
         self._blocks: deque[tuple[range, int]] = deque()  # yet to be timed, each with its step
         self._timed_from: dict[int, int] = {}  # a step, by replica
+        self._last_sit_out: tuple[records.SitOut | None, int] = None, 0  # with its stamp
         self.upsets: dict[str, deque[_Upset]] = {}
 
     @property
@@ -123,18 +124,16 @@ class Laggards:
                 self._round, self._next, self._timed_from = (0, -inf), None, {}
 
     def _was_shared(self, entry: Entry, record: records.SitOut) -> bool:
-        """Whether other hosts had just gone in the same way. Their upsets are then taken back."""
-        shared = [
-            host
-            for host, each in self.upsets.items()
-            if host not in (record.upset, *record.hosts)
-            if entry.wall_ns - each[-1].wall_ns < TOGETHER_NS
-            if not each[-1].out_ns and _cause(each[-1].record) == _cause(record)
-        ]
-        for host in shared:
-            self.upsets[host].pop()
-        self.upsets = {host: each for host, each in self.upsets.items() if each}
-        return bool(shared)
+        """Whether another host had just gone in the same way. Its upset is then taken back."""
+        (last, at_ns), self._last_sit_out = self._last_sit_out, (record, entry.wall_ns)
+        if last is None or entry.wall_ns - at_ns >= TOGETHER_NS:
+            return False
+        if {*record.hosts} <= {*last.hosts} or _cause(record) != _cause(last):
+            return False
+        if (upsets := self.upsets.get(last.upset)) and upsets[-1].record == last:
+            upsets.pop()
+            self.upsets = {host: each for host, each in self.upsets.items() if each}
+        return True
 
     def look(self, now_s: float) -> None:
         """Takes a round once every host has had time to tell of a new step."""

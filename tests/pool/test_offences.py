@@ -1,0 +1,157 @@
+"""An offence counts once, and only against its own host."""
+
+import pytest
+from msgspec.structs import replace
+
+from firstfault import records
+from firstfault.observe.roster import Roster
+from firstfault.recovery.laggards import Laggards
+from firstfault.recovery.supplies import Supplies
+from tests.pool.ledgers import diagnose, refill, to_be_drained
+from tests.pool.site import PoolSite
+from tests.pool.test_conductor import Pool
+from tests.pool.test_probation import HANG, back_after, either
+from tests.recovery.test_planner import Cluster, verdict
+
+S = 10**9
+
+
+def lose_power(site, *hosts):
+    for host in hosts:
+        site.lose_agent(host)
+    site.wait(6)
+    for host in hosts:
+        site.boot(host)
+        site.wait(5)
+    site.wait(70)
+
+
+@pytest.mark.parametrize("elastic", [True, False])
+@pytest.mark.parametrize(
+    ("first", "second", "out"),
+    [("23", "23", []), ("2", "23", []), ("23", "2", []), ("23", "3", []), ("2", "2", ["h2"])],
+)
+def test_hosts_that_lose_power_together_and_boot_one_by_one(first, second, out, elastic):
+    site = PoolSite.training(spares=0 if elastic else 2, pp=1, elastic=elastic)
+    for outage in (first, second):
+        lose_power(site, *(f"h{n}" for n in outage))
+        if outage is first and not elastic:
+            site.stop()
+            site.start()
+            site.wait(3)
+    assert list(site.state.aside) == out
+
+
+def test_a_later_verdict_shows_that_an_outage_was_shared():
+    cluster = Cluster(spares=4)
+    cluster.fail(verdict("h2", trouble="lost"))
+    assert (cluster.state.aside["h2"].counts, cluster.state.strikes) == (True, {"h2": 1})
+    cluster.wall_ns += 5 * S
+    cluster.fail(verdict("h4", trouble="lost"))
+    assert [why.counts for why in cluster.state.aside.values()] == [False, False]
+    assert cluster.state.strikes == {}
+
+
+@pytest.mark.parametrize(("apart_s", "counts"), [(0, False), (30, True)])
+def test_sit_outs_date_outages_however_late_their_verdicts_come(apart_s, counts):
+    cluster = Cluster(spares=4)
+    for replica, host in ((1, "h2"), (2, "h4")):
+        cluster.apply(records.SitOut((replica,), "silent", hosts=(host,)))
+        cluster.wall_ns += apart_s * S
+    for host in ("h2", "h4"):
+        cluster.wall_ns += 300 * S
+        cluster.fail(verdict(host, trouble="lost"))
+    assert [why.counts for why in cluster.state.aside.values()] == [counts] * 2
+
+
+def test_an_absence_under_an_earlier_format_still_counts():
+    cluster, silent = Cluster(spares=0), verdict("h3", trouble="absent")
+    plan = cluster.planner({1: silent}).for_failure()
+    old = replace(plan.closings[0], aside={"h3": records.Aside("absent", "silent", 1, True)})
+    cluster.apply(records.Ruling(silent, b"", replace(plan, closings=(old,))), format=4)
+    cluster.apply(records.Return(("h3",)), format=4)
+    refill(cluster)
+    cluster.fail(silent)
+    assert cluster.state.host_state("h3") == "quarantined"
+
+
+@pytest.mark.parametrize(
+    ("other", "state"),
+    [("failed", "probation"), ("inconclusive", "probation"), ("passed", "quarantined")],
+)
+def test_an_ambiguous_second_origin_waits_for_the_other_suspects_tests(other, state):
+    cluster = back_after(HANG)
+    cluster.fail(either("h2", "h3"))
+    assert cluster.state.host_state("h3") == "fenced"
+    diagnose(cluster, h2=other, h3="passed")
+    cluster.apply(records.End("stopped"))
+    assert (cluster.state.host_state("h3"), "h3" in to_be_drained(cluster)) == (state, False)
+
+
+def test_a_host_that_was_kept_out_in_doubt_is_drained_once_it_fails_a_test():
+    cluster = back_after(either("h2", "h3"))
+    cluster.fail(HANG)
+    cluster.apply(records.End("stopped"))
+    assert (cluster.state.host_state("h3"), to_be_drained(cluster)) == ("quarantined", [])
+    diagnose(cluster, h3="failed")
+    assert to_be_drained(cluster) == ["h3"]
+
+
+class Flapping(Cluster):
+    laggards = None
+
+    def apply(self, record, **entry):
+        super().apply(record, **entry)
+        roster = Roster("c0", 1, 0.0)
+        self.laggards = self.laggards or Laggards(self.state, roster, Supplies(self.state, roster))
+        self.laggards.apply(records.decode(self.values[-1]))
+
+    def flap(self, *hosts):
+        for host in hosts:
+            replicas = tuple(self.state.replicas_on([host]))
+            self.apply(records.SitOut(replicas, f"{host}: silent", hosts=(host,), upset=host))
+        self.wall_ns += 10 * S
+        self.heal()
+
+
+@pytest.mark.parametrize("trouble", ["flaky", "absent", "another job"])
+def test_sit_outs_that_have_been_answered_for_count_no_more(trouble):
+    cluster = Flapping(spares=2)
+    for _ in range(4):
+        cluster.flap("h3")
+    assert len(cluster.laggards.upsets["h3"]) == 4
+    if trouble == "another job":
+        cluster.apply(records.Begin(cluster.job))
+    else:
+        cluster.fail(verdict("h3", trouble=trouble))
+    assert cluster.laggards.upsets == {}
+
+
+def test_nor_do_those_of_hosts_that_went_in_one_moment():
+    cluster = Flapping()
+    cluster.flap("h3", "h5", "h7")
+    assert cluster.laggards.upsets == {}
+
+
+@pytest.mark.parametrize(
+    "has_an_idle_neighbour",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="no third side"))],
+)
+def test_spares_behind_a_bad_switch_convict_nobody(has_an_idle_neighbour):
+    def outcome(host, test):
+        return "failed" if test.peer and host[0] != test.peer[0] else "passed"
+
+    pool = Pool(outcome, spares=4)
+    plan = pool.planner({1: HANG}).for_failure()
+    moves = plan.moves | ({2: "spare1"} if has_an_idle_neighbour else {})
+    pool.apply(records.Ruling(HANG, b"", replace(plan, moves=moves)))
+    pool.run(10)
+    assert pool.state.host_state("h3") == "probation"
+
+
+@pytest.mark.xfail(strict=True, reason="a host that hides its fault leaves the same record")
+def test_two_ambiguous_verdicts_that_share_a_sound_host_do_not_keep_it_out():
+    cluster = back_after(either("h2", "h3"))
+    cluster.fail(either("h3", "h5"))
+    diagnose(cluster, h3="passed", h5="passed")
+    assert cluster.state.host_state("h3") == "probation"

@@ -1,0 +1,61 @@
+"""Every fenced host has a test that can run."""
+
+import pytest
+
+from firstfault import records
+from firstfault.pool.conductor import PATIENCE_S
+from tests.pool.site import PoolSite
+from tests.pool.test_conductor import Pool
+from tests.recovery.test_planner import verdict
+
+
+def test_a_suspect_that_is_removed_and_added_again():
+    pool = Pool(spares=1)
+    pool.fail(verdict("h3", trouble="stuck"))
+    pool.apply(records.RemoveSpares(("h3",)))
+    pool.run(3)
+    assert pool.orders == []
+    pool.apply(records.AddSpares(("h3",)))
+    pool.run(3)
+    assert pool.state.host_state("h3") == "probation"
+
+
+def test_a_suspect_that_holds_a_place_in_a_parked_replica():
+    site = PoolSite.training(spares=0)
+    site.break_gpu("h2")
+    site.post("h3", kind="nvlink_error", by_agent=True)
+    site.wait(3)
+    site.operator("release", "h2")
+    site.wait(8)
+    assert (site.outcomes("h3"), site.state.view.parked) == (["passed"], ())
+
+
+@pytest.mark.parametrize("outcome", ["passed", "failed"])
+def test_an_origin_that_a_full_restart_cannot_do_without(outcome):
+    site = PoolSite.training(spares=0, elastic=False)
+    site.failing.update(["h1"] if outcome == "failed" else [])
+    site.die("h1", "device", "NVLink")
+    site.wait(10)
+    assert (site.outcomes("h1"), len(site.state.plans)) == ([outcome], outcome == "passed")
+    assert site.runs("h1") == (site.drained == []) == (outcome == "passed")
+    assert site.state.strikes == {}
+
+
+@pytest.mark.parametrize("trouble", ["stuck", "absent"])
+@pytest.mark.parametrize(("outcome", "returns"), [("failed", False), ("passed", True)])
+def test_a_host_that_stays_out_of_reach(trouble, outcome, returns):
+    pool = Pool(lambda host, test: outcome, spares=1)
+    pool.cut.add("h3")
+    pool.fail(verdict("h3", trouble=trouble))
+    pool.run(PATIENCE_S + 10, every_s=0.5)
+    assert (len(pool.orders), pool.state.aside["h3"].returns) == (1, returns)
+
+
+def test_a_struck_spare_that_gets_a_place_first_is_tested_once_it_is_idle_again():
+    pool = Pool(spares=1)
+    pool.fail(verdict("h3", sound=True))
+    pool.fail(verdict("h5"))
+    assert "h3" in pool.state.places
+    pool.apply(records.End("stopped"))
+    pool.apply(records.Begin(pool.job, moves={3: "spare0", 5: ""}, parked=(2,)))
+    assert list(pool.state.hosts.diagnoses.queue) == ["h3"]
