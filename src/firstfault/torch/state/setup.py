@@ -3,22 +3,21 @@ which are in each of an optimizer's groups. A new process has missed the lines t
 
 A hand-written scheduler that is not tracked is the same case. No check could refuse it, since a
 sound loop that sets its rate from `step.number` looks just the same. So its counts come back too:
-those numbers that have changed, in any object that holds a tracked optimizer and no model.
+those numbers that have changed, and a base rate that it took from an optimizer after its load.
 """
 
 import gc
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from types import FunctionType, ModuleType
 from typing import Any
 
 import torch
 from torch.optim import Optimizer
 
 from firstfault.torch.refusal import RefusalError
+from firstfault.torch.state import schedulers
 
 MAX_DEPTH = 4
-_NO_SCHEDULERS = type, ModuleType, FunctionType, torch.nn.Module
 
 
 class Setup:
@@ -36,6 +35,12 @@ class Setup:
         self._changed: set[int] = set()  # the places whose flags have ever differed from those
         self._loaded_flags: dict[int, bool] = {}  # from a checkpoint, as are the counts
         self._loaded_counts: dict[str, Any] = {}
+        self._loaded_bases: dict[str, Any] = {}
+        self._loaded_rates: list[object] = []  # of the optimizers' groups, as `track` returned
+
+    def note_loaded_rates(self) -> None:
+        rates = (group.get("lr") for each in self._optimizers for group in _groups(each))
+        self._loaded_rates = [each for each in rates if isinstance(each, float)]
 
     def note_first(self) -> None:
         """Where the script first comes to a loop or a phase."""
@@ -54,9 +59,9 @@ class Setup:
         self._schedulers, self._namesakes = {}, []  # or one that the script has dropped lives on
         if before:
             gc.collect()
-        holders = [each for each in _holders(self._optimizers) if id(each) not in known]
+        holders = [each for each in schedulers.find(self._optimizers) if id(each) not in known]
         names = [self._name(each) for each in holders]
-        found = [(each, before.get(id(each), _numbers(each))) for each in holders]
+        found = [(each, before.get(id(each), schedulers.numbers(each))) for each in holders]
         named = list(zip(names, found, strict=True))
         self._schedulers = {name: each for name, each in named if names.count(name) == 1}
         alike = [each for name, each in named if names.count(name) > 1]
@@ -72,6 +77,7 @@ class Setup:
                 for optimizer in self._optimizers
             ],
             "counts": self._counts(),
+            "bases": {name: first for name, (_, first) in self._schedulers.items()},
         }
 
     def changes(self) -> dict[str, Any]:
@@ -84,18 +90,23 @@ class Setup:
     def restore_early(self, saved: dict[str, Any]) -> None:
         """At `track`, after which the script may yet add groups, and build its schedulers."""
         self._loaded_flags, self._loaded_counts = saved["requires_grad"], saved.get("counts", {})
+        self._loaded_bases = saved.get("bases", {})
         self.restore({"requires_grad": self._loaded_flags, "groups": []}, may_shrink=False)
 
     def restore_the_rest(self) -> None:
         rest = {"requires_grad": {}, "groups": [], "counts": self._loaded_counts}
-        self.restore(rest, may_shrink=False)
+        self.restore(rest | {"bases": self._loaded_bases}, may_shrink=False)
 
     def restore(self, saved: dict[str, Any], may_shrink: bool) -> None:
         """What does not fit is left for `load_state_dict` to refuse."""
         for name, counts in saved.get("counts", {}).items():
             if name in self._schedulers:
                 scheduler, first = self._schedulers[name]
-                vars(scheduler).update(first | counts)
+                bases = saved.get("bases", {}).get(name, {})
+                first.update({k: v for k, v in bases.items() if self._is_loaded_rate(first.get(k))})
+                now = schedulers.numbers(scheduler)
+                wanted = {key: v for key, v in (first | counts).items() if _differ(now.get(key), v)}
+                schedulers.set_numbers(scheduler, wanted)
                 self._counting[name].update(counts)
         parameters = self._parameters()
         for place, flag in saved["requires_grad"].items():
@@ -106,7 +117,9 @@ class Setup:
                 _regroup(optimizer, [[parameters[i] for i in each] for each in wanted], may_shrink)
 
     def _counts(self) -> dict[str, dict[str, Any]]:
-        moved = [self._name(each) for each, first in self._namesakes if _numbers(each) != first]
+        moved = [
+            self._name(each) for each, first in self._namesakes if schedulers.numbers(each) != first
+        ]
         if moved:
             raise RefusalError(
                 f"several schedulers are each a {moved[0].rpartition(' of ')[0]} of one optimizer, "
@@ -114,15 +127,21 @@ class Setup:
             )
         counts = {}
         for name, (each, first) in self._schedulers.items():
-            now, counting = _numbers(each), self._counting[name]
-            counting.update(dict(now.items() - first.items()))
+            now, counting = schedulers.numbers(each), self._counting[name]
+            counting.update(key for key, value in now.items() if _differ(first.get(key), value))
             counts[name] = {key: now[key] for key in sorted(counting & now.keys())}
         return counts
 
     def _name(self, scheduler: object) -> str:
-        held = set(map(id, vars(scheduler).values()))
-        places = [place for place, each in enumerate(self._optimizers) if id(each) in held]
-        return f"{type(scheduler).__qualname__} of {places}"
+        return f"{type(scheduler).__qualname__} of {schedulers.places(scheduler, self._optimizers)}"
+
+    def _is_loaded_rate(self, value: Any) -> bool:
+        parts = value if type(value) in (list, tuple) else [value]
+        return bool(parts) and all(isinstance(v, float) and v in self._loaded_rates for v in parts)
+
+
+def _differ(one: object, other: object) -> bool:
+    return type(one) is not type(other) or bool(one != other)
 
 
 def _regroup(optimizer: Optimizer, wanted: list[list[torch.Tensor]], may_shrink: bool) -> None:
@@ -141,31 +160,12 @@ def _with_parts(objects: Iterable[object], depth: int = MAX_DEPTH) -> Iterator[o
     """A tracked object answers for the schedulers in it, as a SequentialLR does."""
     for each in objects:
         yield each
-        if depth and not isinstance(each, (*_NO_SCHEDULERS, Optimizer)):
+        if depth and not isinstance(each, (*schedulers.NO_SCHEDULERS, Optimizer)):
             if isinstance(each, list | tuple | dict):
                 parts = each.values() if isinstance(each, dict) else each
             else:
                 parts = getattr(each, "__dict__", {}).values()
             yield from _with_parts(parts, depth - 1)
-
-
-def _holders(optimizers: Sequence[Optimizer]) -> list[object]:
-    """Python may keep an object's attributes in the object itself, or in a dict."""
-    wanted = set(map(id, optimizers))
-    direct = gc.get_referrers(*optimizers)
-    found = []
-    for each in (*direct, *gc.get_referrers(*(d for d in direct if type(d) is dict))):
-        if not isinstance(each, _NO_SCHEDULERS) and type(each).__dictoffset__:
-            held = vars(each).values()
-            has_model = any(issubclass(type(value), torch.nn.Module) for value in held)
-            is_ours = type(each).__module__.startswith("firstfault.")
-            if not (has_model or is_ours or wanted.isdisjoint(map(id, held))):
-                found.append(each)
-    return list({id(each): each for each in found}.values())
-
-
-def _numbers(scheduler: object) -> dict[str, Any]:
-    return {name: v for name, v in vars(scheduler).items() if type(v) in (int, float, bool)}
 
 
 def parameters_of(optimizer: Optimizer) -> Iterator[torch.Tensor]:
