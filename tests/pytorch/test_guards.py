@@ -1,6 +1,8 @@
 """Loops that would train wrongly are refused, and their sound neighbours are not."""
 
 import copy
+import gc
+import weakref
 
 import pytest
 
@@ -351,3 +353,45 @@ def test_scaling_some_rows_is_no_clipping_though_each_twin_has_read_only_one_kin
         return probes.change()
 
     assert not shows_clipping([change(0), change(3)])
+
+
+def by_unit(gradient):
+    gradient *= (1 / gradient.norm(dim=1, keepdim=True)).clamp(max=1)
+
+
+@pytest.mark.parametrize(
+    ("change", "is_clipping"),
+    [
+        (lambda gradient: gradient.clamp_(-1, 1), True),
+        (by_unit, True),
+        (lambda gradient: gradient[:6].mul_(0.1), False),
+        (lambda gradient: gradient.sub_(gradient.mean(1, keepdim=True)), False),
+    ],
+)
+def test_clipping_is_seen_though_it_bites_only_a_few_rows(change, is_clipping):
+    def of(replica):
+        weight, probes = torch.zeros(1000, 32, requires_grad=True), Probes(True)
+        probes.choose([weight])
+        weight.grad = torch.randn(1000, 32, generator=torch.Generator().manual_seed(replica)) / 100
+        weight.grad[5:7] *= 200 * (1 + replica)
+        probes.note(weight)
+        change(weight.grad)
+        return probes.change()
+
+    assert shows_clipping([of(0), of(1)]) == is_clipping
+
+
+def test_an_optimizer_of_something_else_is_not_kept_and_a_second_scaler_must_be_tracked_too():
+    model, scalers = torch.nn.Linear(1, 1), [torch.amp.GradScaler("cpu") for _ in range(2)]
+    guards = Guards(State([model, scalers[0]], []), Probes(True), None, on_gradient=id)
+    guards.begin()
+    try:
+        (inner := torch.optim.SGD([torch.zeros(1, requires_grad=True)])).step()
+        inner = weakref.ref(inner)
+        gc.collect()
+        assert inner() is None
+        scalers[0].scale(torch.ones(1))
+        with pytest.raises(RefusalError, match="GradScaler trains the model but is not tracked"):
+            scalers[1].scale(torch.ones(1))
+    finally:
+        guards.end()

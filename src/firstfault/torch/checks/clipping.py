@@ -6,7 +6,9 @@ as a division by the number of microbatches, but it does to clipping. So a few e
 gradients are noted as the backward pass leaves them, and read again at `reduce()`:
 
 - Clipping by norm scales them all, by a factor that is not the same on all twins.
-- Clipping by value sets all that it changes to one magnitude, the largest that is left.
+- Clipping by value sets all that it changes to one magnitude, the largest that is left. It may
+  change very few, so the largest elements are noted too, once the script has touched a gradient.
+- Clipping by unit only shrinks elements, and one element by factors that differ between twins.
 
 Clipping that does not bite changes nothing, so training is right until it is noticed.
 """
@@ -24,6 +26,8 @@ ELEMENTS = 64
 FEWEST_TO_SHOW_SCALING = 4
 ROUNDINGS = 4  # that may separate a scaled element from its exact value
 CLEARLY = 2  # times the error of a factor
+FEWEST_TO_SHOW_SHRINKING = 8  # a linear change that mixes so many elements enlarges some
+SHRUNK_APART = 0.05
 
 
 class Change(Struct, frozen=True, array_like=True):
@@ -32,6 +36,8 @@ class Change(Struct, frozen=True, array_like=True):
     factors: dict[int, tuple[float, float]] = {}  # by parameter, each with its relative error
     clamped: bool = False
     nonzero: dict[int, int] = {}  # by parameter, a bit for each element that its factor rests on
+    # By parameter and place, the share that is left of an element, if they have shrunk unevenly.
+    shrunk: dict[tuple[int, int], float] = {}
 
 
 class Probes:
@@ -40,15 +46,23 @@ class Probes:
         self._indices: dict[torch.Tensor, int] = {}
         self._places: dict[torch.Tensor, torch.Tensor] = {}
         self._noted: dict[torch.Tensor, torch.Tensor] = {}
+        self._peaks: dict[torch.Tensor, tuple[torch.Tensor, torch.Tensor]] = {}  # places, values
+        self._versions: dict[torch.Tensor, int] = {}
+        self._is_touched = False
+        self._attempts = 0
 
     def choose(self, parameters: Sequence[torch.Tensor]) -> None:
         """Before each attempt."""
         training = [(each, index) for index, each in enumerate(parameters) if each.requires_grad]
         self._indices, self._noted = dict(training[:: len(training) // PARAMETERS + 1]), {}
+        self._peaks, self._attempts = {}, self._attempts + 1
 
     def note(self, parameter: torch.Tensor) -> None:
         if parameter in self._indices and (sample := self._sample(parameter)) is not None:
-            self._noted[parameter] = sample
+            self._noted[parameter], self._versions[parameter] = sample, parameter.grad._version
+            # No version shows a change through `.data`, so ever rarer attempts look all the same.
+            if self._is_touched or self._attempts.bit_count() == 1:
+                self._peaks[parameter] = _peaks_of(skeleton.local(parameter.grad).detach())
 
     def change(self) -> Change:
         factors: dict[int, tuple[float, float]] | None = {}
@@ -60,6 +74,7 @@ class Probes:
                 torch.finfo(before.dtype).eps,
                 (before.cpu().double(), after.cpu().double()),
             )
+            self._is_touched |= parameter.grad._version != self._versions[parameter]
             if torch.equal(before, after):
                 factor = (1.0, ROUNDINGS * epsilon / _spread(pair[0])) if before.any() else None
             elif before.isfinite().all() and after.isfinite().all():
@@ -73,7 +88,31 @@ class Probes:
                 factors[self._indices[parameter]] = factor
                 places = pair[0].nonzero().flatten().tolist()
                 nonzero[self._indices[parameter]] = sum(1 << place for place in places)
-        return Change(factors or {}, bool(changed) and _is_clamped(changed), nonzero)
+        peaks = {key: pair for each in self._peaks for key, pair in self._changed(each).items()}
+        pairs = (
+            [tuple(torch.tensor([*peaks.values()], dtype=torch.double, device="cpu").T)]
+            if peaks
+            else []
+        )
+        is_clamped = any(each and _is_clamped(each) for each in (changed, pairs))
+        return Change(factors or {}, is_clamped, nonzero, _shrunk(peaks))
+
+    def _changed(self, parameter: torch.Tensor) -> dict[tuple[int, int], tuple[float, float]]:
+        """Its fixed and its largest elements, before and after, unless those were only scaled."""
+        if (fixed := self._sample(parameter)) is None:
+            return {}
+        places, values = self._peaks[parameter]
+        before = torch.cat([self._noted[parameter], values]).cpu().double()
+        after = (
+            torch.cat([fixed, skeleton.local(parameter.grad).detach().take(places)]).cpu().double()
+        )
+        if before.equal(after) or not (before.isfinite().all() and after.isfinite().all()):
+            return {}
+        if _factor(before, after, torch.finfo(fixed.dtype).eps):
+            return {}
+        index, places = self._indices[parameter], torch.cat([self._places[parameter], places])
+        each = zip(places.tolist(), before.tolist(), after.tolist(), strict=True)
+        return {(index, place): (was, now) for place, was, now in each}
 
     def _sample(self, parameter: torch.Tensor) -> torch.Tensor | None:
         gradient = None if parameter.grad is None else skeleton.local(parameter.grad)
@@ -83,14 +122,16 @@ class Probes:
             return None
         if parameter not in self._places:
             count = gradient.numel()
-            places = torch.arange(min(count, ELEMENTS)) * count // min(count, ELEMENTS)
-            self._places[parameter] = places.to(gradient.device)
+            places = torch.arange(min(count, ELEMENTS), device=gradient.device)
+            self._places[parameter] = places * count // len(places)
         return gradient.detach().take(self._places[parameter])
 
 
 def shows_clipping(changes: Sequence[Change]) -> bool:
     if len(changes) < 2:
         return False
+    if any(_are_shrunk_apart(changes[0], each) for each in changes[1:]):
+        return True
     first = changes[0].factors
     return any(change.clamped for change in changes) or any(
         abs(factor - first[index][0])
@@ -100,6 +141,30 @@ def shows_clipping(changes: Sequence[Change]) -> bool:
         if index in first and factor and first[index][0]  # a loop may zero a bad gradient
         if change.nonzero[index] & changes[0].nonzero[index]  # or it may scale some rows alone
     )
+
+
+def _are_shrunk_apart(one: Change, other: Change) -> bool:
+    pairs = ((one.shrunk[at], other.shrunk[at]) for at in one.shrunk.keys() & other.shrunk.keys())
+    return any(abs(a - b) > SHRUNK_APART * max(a, b) for a, b in pairs)
+
+
+def _shrunk(pairs: dict[tuple[int, int], tuple[float, float]]) -> dict[tuple[int, int], float]:
+    """A loop may zero a bad element, and the least ones lose most of their bits."""
+    if any(abs(now) > abs(was) or now * was < 0 for was, now in pairs.values()):
+        return {}
+    least = torch.finfo(torch.half).tiny
+    shares = {key: now / was for key, (was, now) in pairs.items() if abs(now) > least}
+    return shares if sum(each < 1 for each in shares.values()) >= FEWEST_TO_SHOW_SHRINKING else {}
+
+
+def _peaks_of(gradient: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:
+    """The places and values of its largest elements, but for a few at its end."""
+    flat = gradient.reshape(-1)
+    width = min(len(flat), ELEMENTS)
+    rows = flat[: len(flat) // width * width].view(-1, width)
+    tops = torch.maximum(rows.amax(1), -rows.amin(1)).topk(min(len(rows), 4)).indices
+    places = (tops[:, None] * width + torch.arange(width, device=flat.device)).flatten()
+    return places, flat[places]
 
 
 def _factor(

@@ -16,6 +16,7 @@ import time
 from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import wraps
 from typing import Any
+from weakref import WeakSet
 
 import torch
 from torch.optim import Optimizer
@@ -111,8 +112,9 @@ class Guards:
         self._on_gradient = on_gradient
         self._state, self._probes, self._automatic = state, probes, automatic
         self._hooks: dict[object, Any] = {}
-        self._known: set[Optimizer] = set()  # to be tracked, or to train something else
-        self._scaler_is_known = self._scheduler_is_known = False
+        self._known: WeakSet[Optimizer] = WeakSet()  # to be tracked, or to train something else
+        self._scalers: WeakSet[Any] = WeakSet()
+        self._scheduler_is_known = False
         self._plain_scale = torch.amp.GradScaler.scale
         self._plain_unscale = torch.amp.GradScaler.unscale_
         self._unscaled: list[tuple[Any, Optimizer]] = []  # by a scaler, before `reduce()`
@@ -220,23 +222,23 @@ class Guards:
 
     def _check_scheduler(self, optimizer: Optimizer) -> None:
         if hasattr(optimizer.step, "_wrapped_by_lr_sched") and not self._scheduler_is_known:
-            if not self._is_held("last_epoch"):
+            if not self._times_held("last_epoch"):
                 raise _untracked(f"the scheduler of {type(optimizer).__name__}")
             self._scheduler_is_known = True
 
     def _check_scaler(self, scaler: Any) -> None:
-        if scaler.is_enabled() and not self._scaler_is_known:
+        if scaler.is_enabled() and scaler not in self._scalers:
             if self._automatic:
                 raise RefusalError(f"a GradScaler must step the optimizer itself; {MANUAL}")
-            if not self._is_held("_growth_tracker"):
+            if self._times_held("_growth_tracker") <= len(self._scalers):
                 raise _untracked("a GradScaler")
-            self._scaler_is_known = True
+            self._scalers.add(scaler)
 
-    def _is_held(self, key: str) -> bool:
-        """Whether some tracked `state_dict` has this key, at any depth."""
+    def _times_held(self, key: str) -> int:
+        """How often a tracked `state_dict` has this key, at any depth."""
         others = [each for each in self._state.objects if not isinstance(each, torch.nn.Module)]
         leaves = skeleton.leaves([each.state_dict() for each in others])
-        return any(path.endswith(f"[{key!r}]") for path, _ in leaves)
+        return sum(path.endswith(f"[{key!r}]") for path, _ in leaves)
 
 
 def _untracked(what: str) -> RefusalError:
