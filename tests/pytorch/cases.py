@@ -135,7 +135,15 @@ def clips_early():
 
 
 def default_sampler():
-    torch.utils.data.DistributedSampler(range(100))
+    """Dropout hides that all replicas compute the same gradient."""
+    model, optimizer = small_model(lambda _: nn.Dropout())
+    torch.manual_seed(job.rank)
+    order = torch.utils.data.DistributedSampler(range(100))
+    batches = job.stream(torch.utils.data.DataLoader(range(100), sampler=order))
+    job.track(model, optimizer, own=[batches])
+    for step in job.steps(1):
+        with step:
+            small_loss(model, int(next(batches))).backward()
 
 
 def samples_within_a_replica():

@@ -216,3 +216,31 @@ def test_a_refused_form_needs_no_fault_and_its_checkpoint_resumes_once_it_is_men
     mended = job(top + MENDED)
     assert used(mended) == [dict.fromkeys([*range(15), *range(500, 515)], 1)] * 2
     assert re.findall(r"resuming from .*step-(\d+)", mended.output) == [str(step)] * bool(step)
+
+
+def test_a_mended_script_that_counts_its_totals_does_not_run_its_first_loop_again(job):
+    text = f"""{COUNTING}
+        job.track(model, optimizer)
+        for epoch in range(3):
+            for step in job.steps(job.step + 5, manual=True):
+                with step:
+                    use(step, epoch)
+        end()
+    """
+    assert job(text).status == 1
+    mended = job(text.replace("in range(3)", "in job.phases(range(3))"))
+    assert used(mended) == [{0: 5, 1: 5, 2: 5}] * 2
+
+
+def test_a_rerun_only_finishes_a_counted_total_that_an_earlier_rerun_extended(job):
+    text = f"""{COUNTING}
+        job.track(model, optimizer)
+        for step in job.steps(job.step + 5, manual=True):
+            with step:
+                use(step, step.number)
+            if step.committed and job.step == 7:
+                break
+        end()
+    """
+    job(text), job(text)
+    assert {note["step"] for note in job(text).notes} - {5, 7} == {10}

@@ -90,3 +90,54 @@ def test_a_break_after_an_attempt_that_did_not_count_is_pointed_out(job):
             break
     """)
     assert done.status == 0 and "under `if step.committed:`" in done.output
+
+
+@pytest.mark.parametrize("part", ["slice(None)", "job.replica"])
+def test_equal_items_are_refused_behind_dropout_unless_each_replica_takes_its_part(job, part):
+    text = """
+        torch.manual_seed(job.rank)
+        job.track(model, optimizer, own=[items := job.stream(torch.arange(3200.).view(-1, 2, 40, 2))])
+        for step in job.steps(5):
+            with step:
+                torch.dropout(model(next(items)[eval(sys.argv[1])]), 0.5, True).mean().backward()
+    """
+    done = job(text, part)
+    if part == "job.replica":
+        assert done.status == 0
+    else:
+        assert_refused(done, "all replicas read the same data")
+
+
+def test_a_sampler_that_divides_only_a_validation_set_is_not_refused(job):
+    done = job("""
+        torch.utils.data.DistributedSampler(range(9), shuffle=False)
+        job.track(model, optimizer)
+        for step in job.steps(2):
+            with step:
+                model(torch.ones(2) * step.batch).sum().backward()
+    """)
+    assert done.status == 0
+
+
+@pytest.mark.parametrize(
+    "hosts",
+    [2, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="it repeats no batch"))],
+)
+def test_a_generator_that_keeps_a_part_of_each_item_is_refused(job, hosts):
+    text = """
+        documents = job.stream(torch.arange(900. * job.replica, 1800).split(9))
+
+        def windows():
+            held = []
+            for document in documents:
+                held += document.tolist()
+                yield held[: (whole := len(held) // 4 * 4)]
+                del held[:whole]
+
+        job.track(model, optimizer, own=[documents])
+        packed = windows()
+        for step in job.steps(3):
+            with step:
+                model(torch.tensor(next(packed)).view(-1, 2)).sum().backward()
+    """
+    assert_refused(job(text, hosts=hosts), "keeps items between steps")

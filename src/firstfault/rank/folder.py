@@ -198,12 +198,29 @@ class Folder:
         data = self._get(view, origin, f"shared-{self._shard}")
         return None if data is None else msgspec.msgpack.decode(data, type=dict[str, float])
 
-    def save_next(self, view: View, step: int, data: bytes) -> None:
+    def save_next(self, view: View, step: int, data: bytes, name: str = "next") -> None:
         if own := self._look().begun_in(view.lineage, view):
-            self._disk.put(f"{folder_of(Checkpoint(own.number, step))}/next-{self._shard}", data)
+            self._disk.put(f"{folder_of(Checkpoint(own.number, step))}/{name}-{self._shard}", data)
 
-    def read_next(self, view: View, origin: Checkpoint) -> bytes | None:
-        return self._get(view, origin, f"next-{self._shard}")
+    def read_next(self, view: View, origin: Checkpoint, name: str = "next") -> bytes | None:
+        return self._get(view, origin, f"{name}-{self._shard}")
+
+    def pass_over(self, view: View, origin: Checkpoint, is_first: bool) -> bool:
+        """Has the next restart take it for one at a `break`, unless the one before it is gone.
+
+        Each lineage that begins at a loop's end saves that step again, so there may be several.
+        """
+        found = self._look()
+        own, ours = found.begun_in(view.lineage, view), [each.number for each in found.of_job(view)]
+        history = list(filter(found.is_complete, found.history(own)))
+        is_saved = own and Checkpoint(own.number, origin.step) in history
+        has_earlier = is_first or any(each.step < origin.step for each in history)
+        same = [each for each in (origin, *history) if each.step == origin.step]
+        if not (is_saved and has_earlier and all(each.lineage in ours for each in same)):
+            return False
+        for each in same:
+            self._disk.put(f"{folder_of(each)}/{BY_BREAK}", b"")
+        return True
 
     def save_late(self, view: View, replica: int, step: int, data: bytes) -> None:
         if own := self._look().begun_in(view.lineage, view):

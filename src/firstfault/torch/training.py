@@ -6,6 +6,7 @@ import os
 from collections.abc import Callable, Iterable, Iterator, Sized
 from contextlib import AbstractContextManager, suppress
 from functools import partial
+from operator import index
 from pathlib import Path
 from typing import Any, BinaryIO, Literal, TypeVar
 
@@ -81,7 +82,7 @@ def _check(job: Job, checkpoint_steps: int, keep_checkpoints: int | None, backen
 
 
 def _whole(total: float) -> int:
-    return math.ceil(min(total, MAX_STEPS))
+    return index(math.ceil(min(total, MAX_STEPS)))
 
 
 class Training:
@@ -120,8 +121,7 @@ class Training:
     @property
     def step(self) -> int:
         """Steps applied."""
-        loop = self._passage.loop
-        return loop.step if loop else self._point.course.step
+        return (self._passage.loop or self._passage.start or self._point.course).step
 
     @property
     def batches(self) -> int:

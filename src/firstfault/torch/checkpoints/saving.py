@@ -42,11 +42,14 @@ RECORD_WAIT_S = 10.0  # at the job's end, for the ledger to hear of the last che
 RECORD_POLL_S = 0.05
 FAILING_WAIT_S = 1.0  # a failing rank's twins wait for its death, so it spares a save only this
 
+UPDATE = "next-update"  # the name of a checkpoint's record of that
+
 
 class _Late(Struct):
     """What one replica had yet to share at a checkpoint's step."""
 
     metrics: dict[str, float] = {}
+    own: dict[int, bytes] = {}  # by loop, its own state, if that had moved after `reduce()`
 
 
 class Checkpoints:
@@ -126,21 +129,39 @@ class Checkpoints:
     def has_begun(self, step: int) -> bool:
         return step == self._begun_step
 
-    def note_next(self, view: View, step: int, pack: Callable[[], bytes]) -> None:
+    def note_next(
+        self, view: View, step: int, pack: Callable[[], bytes], name: str = "next"
+    ) -> None:
         """For a restart's witness, which can do without it. So training never waits for it."""
 
         def write() -> None:
             with suppress(OSError, Unusable):
                 if data := pack():
-                    self._folder.save_next(view, step, data)
+                    self._folder.save_next(view, step, data, name)
 
         threading.Thread(target=write, name="witness", daemon=True).start()
 
-    def next_after_origin(self) -> bytes | None:
+    def note_update(self, step: int, data: bytes) -> None:
+        self.note_next(self._runtime.driver.view, step, lambda: data, UPDATE)
+
+    def next_after_origin(self, name: str = "next") -> bytes | None:
         with self.on_storage(), suppress(OSError, Unusable):
             if self._origin:
-                return self._folder.read_next(self._runtime.driver.view, self._origin)
+                return self._folder.read_next(self._runtime.driver.view, self._origin, name)
         return None
+
+    def own_after_origin(self) -> dict[int, bytes]:
+        view, origin = self._runtime.driver.view, self._origin
+        with self.on_storage():
+            data = self._folder.read_late(view, origin, self._replica) if origin else None
+        return msgspec.msgpack.decode(data, type=_Late).own if data else {}
+
+    def pass_over_origin(self, is_first: bool) -> bool:
+        """Whether another restart would now begin before what this one has loaded."""
+        with self.on_storage(), suppress(OSError, Unusable):
+            if self._origin:
+                return self._folder.pass_over(self._runtime.driver.view, self._origin, is_first)
+        return False
 
     def shared_after_origin(self, replicas: int) -> dict[str, float] | None:
         """What this replica is to share again, if the folder knows. So many had saved."""
@@ -155,10 +176,12 @@ class Checkpoints:
         lates = (msgspec.msgpack.decode(data, type=_Late) for data in files)
         return mean_metrics(late.metrics for late in lates) if sharers else None
 
-    def note_waiting(self, view: View, step: int, metrics: dict[str, float]) -> None:
+    def note_waiting(
+        self, view: View, step: int, metrics: dict[str, float], own: dict[int, bytes] | None = None
+    ) -> None:
         """For the checkpoint of `step`, in case no later step averages them."""
-        if metrics:
-            data = msgspec.msgpack.encode(_Late(metrics))
+        if metrics or own:
+            data = msgspec.msgpack.encode(_Late(metrics, own or {}))
             with self.on_storage(), suppress(OSError, Unusable):  # a save reports the trouble
                 self._folder.save_late(view, self._replica, step, data)
 

@@ -5,7 +5,7 @@ from typing import Any
 
 from firstfault.torch.refusal import RefusalError
 from firstfault.torch.state import dataloaders, readers
-from firstfault.torch.state.own import Own
+from firstfault.torch.state.own import Own, is_a_source
 from firstfault.torch.state.streams import Stream
 
 MOST_IN_HAND = 8  # times an attempt's items. A count that leaps further has only been set up
@@ -67,7 +67,7 @@ def check_are_tracked(streams: Iterable[Stream], own: Sequence[Any]) -> None:
 
 
 def check_not_cached(bare: Sequence[Any]) -> None:
-    sources = [each for each in bare if _is_a_source(each)]
+    sources = [each for each in bare if is_a_source(each)]
     if (cached := readers.read_by_a_cycle(sources)) is not None:
         raise RefusalError(
             f"itertools.cycle repeats what it has read of {type(cached).__name__}, which after a "
@@ -84,7 +84,7 @@ def moved_outside(moved: Sequence[Any], is_between_loops: bool) -> RefusalError:
             "line under `with step:`"
         )
     name = type(each).__name__
-    if not _is_a_source(each):
+    if not is_a_source(each):
         return RefusalError(
             f"{name} in own= has changed {where} so a fault would lose or repeat that change; "
             "move that line under `with step:`, before step.reduce(), or to before track()"
@@ -98,10 +98,6 @@ def moved_outside(moved: Sequence[Any], is_between_loops: bool) -> RefusalError:
         f"{name} in own= has moved {where} as by fetching ahead, by zip(loader, job.steps(...)) or "
         f"by set_epoch(), so a fault would lose or repeat that; {_use_a_stream(with_epochs=True)}"
     )
-
-
-def _is_a_source(each: object) -> bool:
-    return isinstance(each, Iterable) or hasattr(each, "__next__")
 
 
 def _use_a_stream(with_epochs: bool = False) -> str:

@@ -1,4 +1,7 @@
-"""Refuses a job whose replicas all read the same data, which shows as equal gradients.
+"""Refuses a job whose replicas all read the same data.
+
+That shows as equal gradients, unless dropout or augmentation hides it. So what the replicas read
+from their streams and loaders is compared too.
 
 A test may give every replica one constant batch on purpose. So gradients are compared only if the
 script has some way to choose its data, and that way is not `step.batch`: a rank within its replica,
@@ -11,11 +14,15 @@ from typing import Any
 
 import torch
 import torch.distributed as dist
-from torch.utils.data import DistributedSampler
+from torch.utils.data import DataLoader, DistributedSampler
 
 from firstfault.torch import skeleton
 from firstfault.torch.refusal import RefusalError
-from firstfault.torch.state import digests
+from firstfault.torch.state import dataloaders, digests, draws, randomness, trails
+from firstfault.torch.state.own import Own
+from firstfault.torch.state.streams import Stream
+
+EQUAL_STEPS = 3  # with equal items, which is then no coincidence
 
 _ADVICE = (
     "dist.get_rank() and DistributedSampler divide the data only within one replica; use "
@@ -33,10 +40,8 @@ class SameData:
 
         @wraps(plain_init)
         def init(own: Any, dataset: Any, num_replicas: Any = None, *more: Any, **by: Any) -> None:
-            if num_replicas is None:
-                raise RefusalError(f"all replicas would read the same data, since {_ADVICE}")
-            cls.has_a_local_sampler |= num_replicas <= replica_size
             plain_init(own, dataset, num_replicas, *more, **by)
+            cls.has_a_local_sampler |= own.num_replicas <= replica_size
 
         @wraps(plain_rank)
         def get_rank(*arguments: Any, **options: Any) -> Any:
@@ -49,6 +54,63 @@ class SameData:
     def is_in_doubt(cls, asked_for_batch: bool, has_a_source: bool) -> bool:
         chooses = cls.has_asked_for_a_rank or has_a_source
         return cls.has_a_local_sampler or (chooses and not asked_for_batch)
+
+
+class SameItems:
+    """Compares what the replicas read in a loop's first steps."""
+
+    def __init__(self, own: Own, replica_size: int) -> None:
+        self._own, self._replica_size = own, replica_size
+        self._shards: dict[int, bytes] = {}  # by loader
+        self._equal: set[bytes] = set()
+
+    def digest(self, asked_for_batch: bool) -> bytes:
+        """Of this attempt's data. Empty if something else may choose what it trains on."""
+        own = self._own
+        sources = [each for each in own.streams if each.taken()] + own.bare
+        if not sources or not all(each.is_checked for each in own.streams):
+            return b""
+        if all(shards := [self._shard_of(each) for each in sources]):
+            return b"shards " + b"".join(shards)
+        if asked_for_batch or len(own.streams) < len(own.objects):
+            return b""
+        return b"items " + trails.of_all([each.taken() for each in own.streams])
+
+    def compare(self, twins: Sequence[bytes], is_verified: bool) -> None:
+        """In a loop that is not verified, each replica may take its own part of equal items."""
+        if len(twins) > 1 and twins[0] and len(set(twins)) == 1:
+            self._equal.add(twins[0])
+            if twins[0].startswith(b"shards") or (is_verified and len(self._equal) >= EQUAL_STEPS):
+                raise RefusalError(
+                    f"all replicas read the same data; {_ADVICE}. If that is as you intend, write "
+                    "`job.stream(loader, checked=False)`"
+                )
+
+    def _shard_of(self, source: object) -> bytes:
+        """Names the data of a loader that divides it only within the replica, less augmentation."""
+        for loader in dataloaders.within(source.source if type(source) is Stream else source)[:1]:
+            order = dataloaders.sampler_of(loader)
+            if isinstance(order, DistributedSampler) and order.num_replicas <= self._replica_size:
+                if id(loader) not in self._shards:
+                    self._shards[id(loader)] = trails.of_all(_samples_of(loader))
+                place = [order.rank, order.num_replicas, order.seed, order.epoch, len(order)]
+                return self._shards[id(loader)] + trails.of_all(place)
+        return b""
+
+
+def _samples_of(loader: Any) -> list[Any]:
+    """Its first and last. A data set may keep files open that workers must not inherit."""
+    with randomness.aside():
+        draws.seed_all(0, 0, 0)
+        probe = DataLoader(
+            loader.dataset,
+            sampler=[0, len(loader.dataset) - 1],
+            collate_fn=list,
+            num_workers=min(loader.num_workers, 1),
+            worker_init_fn=loader.worker_init_fn,
+            multiprocessing_context=loader.multiprocessing_context,
+        )
+        return list(probe)
 
 
 def digest(parameters: Sequence[torch.Tensor]) -> bytes:

@@ -12,7 +12,7 @@ from typing import Any, Literal
 import msgspec
 from msgspec import Struct
 
-FORMAT = 4
+FORMAT = 5
 FIRST_CHECKS = 3  # twins compare digests in so many steps of each loop
 CHECK_STEPS = 100  # and at least this often
 CHECKS_AFTER_A_JOIN = 2
@@ -42,12 +42,14 @@ class Course(Struct):
     loop: int = 0  # its number, from 1
     phase: int = 0  # from 1; 0 outside `phases`
     item: int | None = None  # that phase's, if it is a number
+    knows_item: bool = True  # formats before 4 did not record it
     total: int = 0
+    counted_from: int | None = None  # the step at which the script gave that total
+    earlier_total: int | None = None  # of the loop before
     ending: Ending | None = None
-    writes: tuple[int, ...] = ()  # hashes of the paths that the lines leading to it have written
-    save_at: int = (
-        0  # a step that is saved, to show a rerun that the job went on from a loop left early
-    )
+    # Hashes of the paths that the lines leading to it have written. None is unknown.
+    writes: tuple[int, ...] | None = ()
+    save_at: int = 0  # its first step is saved, so that no resume runs the lines before it again
     first_passes_s: float = 0.0  # the longest that this rank's have taken in a loop's first attempt
     check_until: int = 0  # twins compare digests in each step before this one
     # For each replica: the last step at which it differed, and how often in a row it had.
@@ -103,8 +105,11 @@ class Course(Struct):
         return f"cold-{replica}-{self.last_batch.get(replica, (-1, 0))[0]}"
 
     def enter(self, position: "Position", is_again: bool = False) -> None:
-        if not is_again and self.ending in ("break", "asked") and self.step < self.total:
-            self.save_at = self.step + 1
+        if not is_again:
+            self.earlier_total, self.save_at = self.total, self.step + 1 if self.loop else 0
+        if not is_again or position.total != self.total:
+            self.counted_from = self.step
+        self.knows_item = True
         if self.ending not in (None, "total", "stop"):
             self.shared_last = {}  # they might end this loop too
         self.loop += not is_again
@@ -148,4 +153,6 @@ def _upgraded(fields: dict[str, Any]) -> dict[str, Any]:
     phase = (edges + 1) // 2 if edges % 2 and is_one_each and has_one_call else 0
     ending = fields.get("ending", "break") if fields.get("ended") else None
     # What a replica had before its last batch may be from the middle of a script's own lines.
-    return fields | {"phase": phase, "ending": ending, "own_loop": {}}
+    fields |= {"phase": phase, "ending": ending, "own_loop": {}}
+    steps = [None, *(call[4] for call in fields.get("calls", ()) if call[4:])]
+    return fields | {"writes": None, "knows_item": False, "counted_from": steps[-1]}

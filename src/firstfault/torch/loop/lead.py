@@ -14,7 +14,9 @@ from pathlib import Path
 from firstfault.job.channels import pair_channel
 from firstfault.rank.disk import Stream
 from firstfault.rank.driver.core import RESEND_S
+from firstfault.rank.fence import outdated
 from firstfault.rank.folder import Turn
+from firstfault.rank.run_folder import read_view
 from firstfault.rank.watch.tracker import Part
 from firstfault.torch.checkpoints.saving import Checkpoints
 from firstfault.torch.loop.commit import CommitPoint
@@ -36,7 +38,15 @@ class Lead:
 
     @property
     def is_here(self) -> bool:
-        return self._passage.is_in_step and self._replica == self._runtime.replica
+        """Not in a lead that has sat out, whose twin may since have exported a later step."""
+        runtime = self._runtime
+        if not (self._passage.is_in_step and self._replica == runtime.replica):
+            return False
+        # Just after a pause, its own thread may not yet have read what its agent has heard.
+        views = runtime.driver.latest, read_view(Path(runtime.client.assignment.run_dir))
+        latest = max(views, key=lambda each: each.number)
+        is_replaced = outdated(latest, runtime.replica, runtime.sender.generation)
+        return latest.trains(runtime.replica) and not is_replaced
 
     def write(self, path: str | os.PathLike[str], write: Stream) -> bool:
         passage, place, lead = self._passage, Path(path).absolute(), self._replica

@@ -19,16 +19,18 @@ from typing import Any, NoReturn, TypeVar
 
 import xxhash
 
-from firstfault.rank.driver.core import RESEND_S
 from firstfault.torch.checkpoints.saving import Checkpoints
 from firstfault.torch.checks import guards, own_state
+from firstfault.torch.checks.updates import Updates
 from firstfault.torch.loop import exits
 from firstfault.torch.loop.commit import OTHER_SHARD_S, CommitPoint
 from firstfault.torch.loop.course import Position
 from firstfault.torch.loop.interlude import Interlude, start_up_s
+from firstfault.torch.loop.latecomers import SCRIPT_HAS_ENDED, Latecomers
 from firstfault.torch.loop.start import Start
 from firstfault.torch.loop.step import Step
 from firstfault.torch.loop.steps import Loop, WarmUp
+from firstfault.torch.loop.totals import Totals
 from firstfault.torch.refusal import RefusalError, refusal_behind
 from firstfault.torch.state.streams import Stream
 from firstfault.torch.state.tracked import State, Stateful
@@ -36,7 +38,6 @@ from firstfault.torch.transport.averaging import Place
 from firstfault.torch.transport.runtime import Runtime
 from firstfault.torch.transport.world import World
 
-_SCRIPT_HAS_ENDED = "ended"  # a mark, for those that missed its last `break`
 _ONE_LOOP_EACH = (
     "so a new process could not find the job's loop; give each loop its own item of one "
     "job.phases, as in `for epoch in job.phases(range(10)):` around `for step in job.steps(...):`"
@@ -89,6 +90,11 @@ class Passage:
         self.is_cut_short = False  # by an operator's stop, so that only a rerun may export
         self._is_cold = False  # it has yet to run an attempt, and will have no warm-up
         self._unsaved = ""  # why the last loop ended with no checkpoint
+        self._is_worth_exporting = False  # in that case: its state is finite
+        self._has_left_one = False
+        self._totals = Totals()
+        self._latecomers = Latecomers(runtime, checkpoints, point.checkpoint_steps)
+        self._updates = Updates(checkpoints.note_update, runtime.say, runtime.sender.rank == 0)
 
     # What the script calls.
 
@@ -120,6 +126,8 @@ class Passage:
             self._refuse_a_second(f"job.phases {what}")
         self._has_phases, self._first_writes = True, len(self._writes)
         self._point.state.setup.note_first()
+        if self.start:
+            self.start.is_in_phases = True
         skipped: list[object] = []
         try:
             for phase, item in enumerate(items, 1):
@@ -128,7 +136,7 @@ class Passage:
                     continue
                 self._check_skipped(skipped, item)
                 if self._point.is_stopped:
-                    self.is_cut_short = not self._unsaved
+                    self.is_cut_short = not self._is_worth_exporting
                     return
                 self._phase, self._item, skipped = phase, item, []
                 del self._writes[self._first_writes :]
@@ -166,7 +174,7 @@ class Passage:
         """Returns whether the script runs this line with the state that the job has there."""
         if not (self._latest and self._latest.phase == self._phase) and not self._is_past_phases:
             self._writes.append(xxhash.xxh3_64_intdigest(bytes(path)))
-            if self.start and self.start.has_written(self._writes):
+            if self.start and self.start.has_written(self._writes, path):
                 return False
         return self.is_in_step
 
@@ -198,7 +206,7 @@ class Passage:
         """The first is left with a checkpoint, from which the mended script goes on."""
         self._leave()
         if self._point.is_stopped:  # as in `while job.step < total`, which would never end
-            self.is_cut_short = not self._unsaved
+            self.is_cut_short = not self._is_worth_exporting
             raise SystemExit(0)
         with self._refusing():
             raise RefusalError(f"{what}, {_ONE_LOOP_EACH}")
@@ -212,7 +220,11 @@ class Passage:
         with self._refusing():
             self._check_way_here()
             point, start = self._point, self.start
-            total = start.total(self._phase, total) if start else total
+            if start and start.is_again(self._phase):
+                total = self._totals.first(point.course, total, start.step, start.is_rerun)
+                start.check_total(total)
+            else:
+                total = self._totals.later(point.course, total)
             item = self._item if self._phase and type(self._item) is int else None
             self._latest = position = Position(self._phase, item, total, tuple(self._writes))
             self._no_loop.end()
@@ -250,6 +262,7 @@ class Passage:
 
     def _open_first(self, start: Start, position: Position, manual: bool) -> Loop:
         ending = start.ending(position.phase)
+        start.expect_update(self._updates)
         start.begin(position)
         self.start, self._is_cold = None, not (self._point.holds_state or start.warm_up)
         loop = self._open(manual, start.warm_up)
@@ -260,7 +273,17 @@ class Passage:
         point = self._point
         self._pause.end()
         place = Place(point.course.loop, point.course.phase)
-        loop = Loop(self._runtime, point, self._checkpoints, self._exits, place, manual, warm_up)
+        loop = Loop(
+            self._runtime,
+            point,
+            self._checkpoints,
+            self._exits,
+            self._updates,
+            place,
+            manual,
+            warm_up,
+        )
+        self._latecomers.watch(None)
         self.loop, point.save, point.is_in_a_loop = loop, loop.save, True
         loop.guards.begin()
         return loop
@@ -283,6 +306,7 @@ class Passage:
                 raise refusal
             if step := loop.begin():
                 self.on_attempt(loop, step)
+                self._latecomers.await_before_end(self._point.course)
         if step is None:
             self._leave()
             self._follow_ending(loop)
@@ -315,14 +339,22 @@ class Passage:
                 point.is_in_a_loop = point.is_to_stop = False
         if self._is_astray:
             return
-        self._unsaved, self._left = "", loop
+        self._unsaved, self._is_worth_exporting, self._left = "", False, loop
+        is_resumed = self._runtime.driver.restores and not self._has_left_one
+        was_away = self._runtime.replica not in point.course.dealt
+        if not loop.has_committed and (is_resumed or was_away):
+            self._latecomers.watch(point.course)
+        self._has_left_one = True
         if not loop.is_saved():
             why = (
                 self._checkpoints.trouble
                 or f"step {point.course.step} was not saved by every writer"
             )
-            self._unsaved = f"the job has no final checkpoint; mend its folder and rerun it ({why})"
-        elif point.is_stopped:
+            with point.whole_state():
+                self._is_worth_exporting = not point.state.not_finite()
+            mend = "mend its folder" if self._is_worth_exporting else "mend what made it diverge"
+            self._unsaved = f"the job has no final checkpoint; {mend} and rerun it ({why})"
+        if point.is_stopped and not self._is_worth_exporting:
             self.is_cut_short = point.course.step < point.course.total
         self._pause = Interlude.after(point.course.loop, self._runtime, not self._unsaved)
         if point.course.ending == "refused":
@@ -343,15 +375,9 @@ class Passage:
         if course.ending == "break":
             self._runtime.say(f"this rank missed the line that left the loop at step {course.step}")
             if self._phase and not self._unsaved:
-                self._await_the_rest(loop.place.loop)
+                why = "it missed the `break` that ended a loop, and the lines after that"
+                self._latecomers.await_the_rest(loop.place.loop, why)
         raise SystemExit(0)
-
-    def _await_the_rest(self, loop: int) -> None:
-        """Returns if their scripts end with no further loop."""
-        runtime, regroup = self._runtime, self._runtime.driver.view.regroup
-        while not self._checkpoints.is_marked(_SCRIPT_HAS_ENDED):
-            if runtime.await_later_loop(loop, RESEND_S) or runtime.driver.latest.regroup != regroup:
-                runtime.restart("it missed the `break` that ended a loop, and the lines after that")
 
     @contextmanager
     def _refusing(self) -> Iterator[None]:
@@ -399,8 +425,9 @@ class Passage:
             if not self._checkpoints.trouble:  # a writer that knows why ends the job, and says so
                 time.sleep(OTHER_SHARD_S)
             raise RefusalError(self._unsaved)
-        if point.course.ending == "break" and point.course.phase and not self._is_astray:
-            self._checkpoints.mark(_SCRIPT_HAS_ENDED)
+        is_left_early = point.course.ending == "break" and point.course.phase
+        if (is_left_early or len(point.course.dealt) < runtime.job.dp) and not self._is_astray:
+            self._checkpoints.mark(SCRIPT_HAS_ENDED)
         if point.course.ending and not self.start:
             self._checkpoints.finish(runtime.driver.view)
         return None

@@ -23,6 +23,7 @@ from firstfault.torch.checkpoints.saving import Checkpoints
 from firstfault.torch.loop import exits
 from firstfault.torch.loop.commit import CommitPoint
 from firstfault.torch.loop.interlude import start_up_s
+from firstfault.torch.loop.originals import Originals
 from firstfault.torch.loop.step import Step
 from firstfault.torch.loop.steps import Loop
 from firstfault.torch.refusal import RefusalError
@@ -37,6 +38,7 @@ class Rehearsal:
         self._point, self._checkpoints = point, checkpoints
         self._last: Step | None = None
         self._is_resuming = False  # it has a step from before the restart to repeat
+        Originals(scratch, Path(runtime.client.assignment.run_dir)).watch()
 
     def at_attempt(self, loop: Loop, step: Step) -> None:
         """Before the script is given it."""

@@ -12,6 +12,7 @@ from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
 from itertools import count
+from pathlib import Path
 from typing import BinaryIO
 
 import msgspec
@@ -21,12 +22,15 @@ from msgspec.structs import replace
 from firstfault.rank.disk import Stream
 from firstfault.rank.driver import effects
 from firstfault.torch import skeleton
-from firstfault.torch.checkpoints.saving import Checkpoints
+from firstfault.torch.checkpoints.saving import UPDATE, Checkpoints
 from firstfault.torch.checks.resume import NextStep, Resume
+from firstfault.torch.checks.updates import Update, Updates
 from firstfault.torch.loop.commit import CommitPoint
 from firstfault.torch.loop.course import FORMAT, Course, Ending, Position
 from firstfault.torch.loop.steps import WarmUp
+from firstfault.torch.loop.totals import ResumedStep
 from firstfault.torch.refusal import RefusalError
+from firstfault.torch.state.own import is_a_source
 from firstfault.torch.state.tracked import read_course
 from firstfault.torch.transport import lending
 from firstfault.torch.transport.groups import Needs
@@ -44,9 +48,10 @@ class Start:
         self._point, self._checkpoints, self._world = point, checkpoints, world
         self._names = (f"start {number}" for number in count())  # for what its ranks agree on
         self._loaded: bytes | None = None  # a digest of the state as the checkpoint gave it
-        self._fits = self.has_checkpoint = self._is_rerun = self._lacks_a_loop = False
+        self._fits = self.has_checkpoint = self.is_rerun = self._lacks_a_loop = False
         self._own_misfit = ""
         self.warm_up: WarmUp | None = None
+        self.is_in_phases = False
         self.knows_replicas = False  # the script has asked how many there are
         # Each rank has gone by the view at its own start, and the replica may have sat out between.
         self._driver.restores = world.all_say("restores", self._driver.restores)
@@ -55,11 +60,22 @@ class Start:
             with checkpoints.on_storage():
                 self._step = checkpoints.first_step(view)
                 checkpoints.read(view, self._read_course)
-            self._is_rerun = checkpoints.is_rerun
+            self.is_rerun = checkpoints.is_rerun
             course = point.course
             course.dealt, course.lead, course.differed = tuple(range(runtime.job.dp)), 0, {}
         else:
             point.course = Course.decode(world.agree("course", runtime.ask_a_twin().encode()))
+        self._resumed = ResumedStep(point.course.step)
+        self._lacks_items = False  # it has skipped phases whose items the checkpoint does not show
+
+    @property
+    def step(self) -> int:
+        """For `job.step`. A lone loop that has reached its total may count a new one from there."""
+        course = self._point.course
+        is_done = not (self.is_in_phases or course.step < course.total)
+        return (
+            self._resumed if self.is_rerun and self.has_checkpoint and not is_done else course.step
+        )
 
     # In `track`.
 
@@ -73,6 +89,7 @@ class Start:
         if not has_loaded_own:
             self._resume_own()
         if self.has_checkpoint or not self._driver.restores:
+            self._point.state.setup.note_loaded_rates()
             self._point.on_load()
 
     def _borrow(self) -> None:
@@ -106,7 +123,10 @@ class Start:
             elif not (must_replay or is_barred):
                 self.warm_up = WarmUp(course.step, course.deal({replica})[replica])
         try:
-            own.load(after, before, replays)
+            late = self._checkpoints.own_after_origin() if own.objects else {}
+            loop = max((each for each in late if each <= course.loop), default=0)
+            own.load(own.with_later(after, late.get(loop, b"")), before, replays)
+            own.counted = after
         except RefusalError:
             raise
         except ValueError as error:
@@ -118,7 +138,7 @@ class Start:
     def phase(self) -> int:
         """The job's. A rerun may have put its loops in phases only now, one in each."""
         course = self._point.course
-        return course.phase or course.loop * self._is_rerun
+        return course.phase or course.loop * self.is_rerun
 
     def go_past(self, phase: int) -> None:
         """A loop whose total is behind the job. Format 1 does not say which loop it was in."""
@@ -130,34 +150,42 @@ class Start:
         wanted = self._point.course.item
         numbers = [each for each in skipped if type(each) is int]
         if wanted in numbers and not (type(item) is int and item == wanted):
-            raise RefusalError(
-                f"job.phases was given other items than before, and would skip {wanted}, which the "
-                "job is in; give it every phase, since it skips those that have ended by itself"
+            raise _other_items(f"would skip {wanted}, which the job is in")
+        self._lacks_items = not self._point.course.knows_item
+        if self._lacks_items and item is None:
+            raise _other_items(f"has no phase {self.phase}, which the job is in")
+
+    def check_total(self, total: int) -> None:
+        """Where the checkpoint has no item, only its total shows that this is the job's loop."""
+        if self._lacks_items and total != (wanted := self._point.course.total):
+            raise _other_items(
+                f"comes to job.steps({total}), where the job is in job.steps({wanted})"
             )
 
-    def has_written(self, writes: Sequence[int]) -> bool:
+    def has_written(self, writes: Sequence[int], path: Path) -> bool:
         """Whether the job made the last of these calls of `write` on its own way to its loop."""
-        return Counter(writes)[writes[-1]] <= self._point.course.writes.count(writes[-1])
+        if (known := self._point.course.writes) is not None:
+            return Counter(writes)[writes[-1]] <= known.count(writes[-1])
+        if (exists := path.exists()) and self._runtime.sender.rank == 0:
+            self._runtime.say(f"{path} is kept, since the run that saved may have written it")
+        return exists
 
     def is_again(self, phase: int) -> bool:
         """Whether a loop in that phase is the one that the job is in."""
         course = self._point.course
-        return course.loop > 0 and (phase == self.phase or (self._is_rerun and not phase))
-
-    def total(self, phase: int, total: int) -> int:
-        return self._point.course.total if self.is_again(phase) and not self._is_rerun else total
+        return course.loop > 0 and (phase == self.phase or (self.is_rerun and not phase))
 
     def ending(self, phase: int) -> Ending | None:
         """How this same job has left that loop. A rerun goes on as if it had not."""
         ending = self._point.course.ending
         is_stopped = ending == "stop" and self._driver.latest.stopping
-        stands = self._driver.restores and self.is_again(phase) and not self._is_rerun
+        stands = self._driver.restores and self.is_again(phase) and not self.is_rerun
         return ending if stands and (is_stopped or ending in ("asked", "exit")) else None
 
     def check_nothing_is_left(self) -> None:
         """For a script that has ended, and has entered no loop."""
         course = self._point.course
-        if not (self._is_rerun or course.ending or course.step >= course.total):
+        if not (self.is_rerun or course.ending or course.step >= course.total):
             raise self.lost()
 
     def lost(self) -> RefusalError:
@@ -223,19 +251,33 @@ class Start:
     def _expect_next_step(self) -> None:
         runtime, course = self._runtime, self._point.course
         kept = NextStep.decode(self._checkpoints.next_after_origin())
-        is_due = kept is not None and (kept.loop, kept.step) == (course.loop, course.step)
+        is_due = kept is not None and kept.step == course.step and kept.loop >= course.loop
         writer = self._agree(str(kept and kept.replica).encode())
         if self._all_say(is_due and writer == str(kept and kept.replica).encode()) and kept:
-            if kept.replica == runtime.replica:
-                self._point.numbers.resume = Resume(kept, self._is_rerun)
-        elif runtime.sender.rank == 0 and course.step < course.total and runtime.job.dp > 1:
+            self._point.numbers.resume = Resume(kept, self.is_rerun)
+        elif runtime.sender.rank == 0 and runtime.job.dp > 1:
             runtime.say(f"the checkpoint has no record of step {course.step} to compare it with")
+
+    def expect_update(self, updates: Updates) -> None:
+        """Its replica's ranks must all take up their random states, or none."""
+        if self.has_checkpoint:
+            kept = Update.decode(self._checkpoints.next_after_origin(UPDATE))
+            updates.expected = kept if self._all_say(kept is not None) else None
+            if kept and self.is_rerun:  # whose script may have chosen other seeds
+                kept.randomness = {}
+            updates.may_differ = self.is_rerun or self._runtime.job.dp == 1
 
     def _check_replicas(self) -> None:
         course, now = self._point.course, self._runtime.job.dp
         before = course.replicas or max(course.own, default=-1) + 1
-        has_a_place = any(not isinstance(o, torch.Generator) for o in self._point.state.own.objects)
-        if course.own and before != now and has_a_place and self.knows_replicas:
+        own = self._point.state.own
+        has_a_place = any(not isinstance(each, torch.Generator) for each in own.objects)
+        if not (course.own and before != now and has_a_place):
+            return
+        # Only a stream can show that its data is divided as before, and may ask as it reads.
+        may_fit = not (self.knows_replicas or any(map(is_a_source, own.bare)))
+        fits = may_fit and all(each.is_divided_as_before() for each in own.streams)
+        if not fits or self.knows_replicas:
             raise RefusalError(
                 f"the checkpoint holds the places of {before} replicas in their own= data, and "
                 f"this job has {now}, so data that is divided by job.replicas would be repeated "
@@ -259,6 +301,8 @@ class Start:
     def _read_course(self, file: BinaryIO) -> None:
         course, self.has_checkpoint = read_course(file, self._step), True
         self._point.course, self._lacks_a_loop = replace(course, format=FORMAT), course.format == 1
+        if self._lacks_a_loop:
+            self._point.course.writes = None
 
     def _read_if_it_fits(self, file: BinaryIO) -> None:
         with suppress(*_MISFITS):
@@ -269,3 +313,10 @@ class Start:
     def _digest(self) -> bytes:
         with self._point.whole_state():
             return self._point.state.digest() + repr(self._point.state.given.present()).encode()
+
+
+def _other_items(what: str) -> RefusalError:
+    return RefusalError(
+        f"job.phases was given other items than before, and {what}; give it every phase, since it "
+        "skips those that have ended by itself"
+    )

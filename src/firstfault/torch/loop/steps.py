@@ -29,7 +29,9 @@ from firstfault.torch.checkpoints.saving import Checkpoints
 from firstfault.torch.checks import own_state
 from firstfault.torch.checks.clipping import Probes
 from firstfault.torch.checks.guards import Guards
-from firstfault.torch.checks.same_data import SameData
+from firstfault.torch.checks.leftovers import Leftovers
+from firstfault.torch.checks.same_data import SameData, SameItems
+from firstfault.torch.checks.updates import Update, Updates
 from firstfault.torch.loop.automatic import Automatic
 from firstfault.torch.loop.commit import CommitPoint
 from firstfault.torch.loop.course import FIRST_CHECKS, Ending
@@ -37,7 +39,7 @@ from firstfault.torch.loop.exits import Exits
 from firstfault.torch.loop.inputs import Inputs, Repeat
 from firstfault.torch.loop.step import Step
 from firstfault.torch.refusal import RefusalError, refusal_behind
-from firstfault.torch.state import digests
+from firstfault.torch.state import digests, snapshot
 from firstfault.torch.state.randomness import Randomness
 from firstfault.torch.transport.averaging import Average, Offer, Place
 from firstfault.torch.transport.runtime import Runtime
@@ -83,6 +85,7 @@ class Loop:
         point: CommitPoint,
         checkpoints: Checkpoints,
         exits: Exits,
+        updates: Updates,
         place: Place,
         manual: bool,
         warm_up: WarmUp | None = None,
@@ -94,6 +97,9 @@ class Loop:
         self._probes = Probes(trusts_small_tensors=runtime.topology.shards == 1)
         self.guards = Guards(self._state, self._probes, self._automatic, self._on_gradient)
         self._in_hand = own_state.InHand(self._state.own, is_on=point.holds_state)
+        self._leftovers, self._updates = Leftovers(self._state.own.streams), updates
+        self._same_items = SameItems(self._state.own, runtime.topology.shards)
+        self.has_committed = False
         self.repeats: deque[Repeat] = deque()  # to run before the replica's own next batch
         self._step: Step | None = None  # the latest attempt
         self._repeat: Repeat | None = None  # that it is
@@ -116,6 +122,7 @@ class Loop:
         if last and not last.ended:
             raise RefusalError("put the body of the training loop inside `with step:`")
         self._finish_attempt()
+        self._updates.at_top(state)
         if last:
             self.guards.loaders.after_attempt(last.batch_was_asked_for)
         if moved := state.own.moved() if last and last.committed else []:
@@ -182,6 +189,8 @@ class Loop:
         self._attempts += 1
         with self._looking_at_weights():
             state.mark(by_content=self._attempts == 1)
+        if self._attempts == 1:
+            self._draw_as_before_the_restart()
         self._randomness = Randomness.now(state.devices())
         if point.holds_state:
             self._batch = self._dealt()[self._runtime.replica]
@@ -189,6 +198,14 @@ class Loop:
             point.prepare_to_serve()
             self._repeat = self.repeats.popleft() if self.repeats else None
             point.averager.expect(() if self._repeat else parameters)
+
+    def _draw_as_before_the_restart(self) -> None:
+        """Only if all can, since twins may be drawing alike on purpose."""
+        then, course, runtime = self._updates.expected, self._point.course, self._runtime
+        is_due = then is not None and (then.loop, then.step) == (course.loop, course.step)
+        if then and is_due and then.randomness.keys() == set(range(runtime.job.dp)):
+            own = Randomness(*snapshot.unpack(then.randomness[runtime.replica]))
+            own.restore(self._state.devices())
 
     def _dealt(self) -> dict[int, int]:
         course = self._point.course
@@ -293,6 +310,7 @@ class Loop:
             _leave_out(parameters)
         else:
             self.objection = self.objection or self._in_hand.end(step.number)
+            self._leftovers.check(step.number, self._batch, parameters)
         offer = self._offer(step, parameters, b"" if repeat else own)
         asks = (Ask(0) if repeat else self._asks) | Ask.STOP * point.is_to_stop
         self._is_torn = True
@@ -335,6 +353,11 @@ class Loop:
         if is_early:  # what a first step adds must be plain too
             state.check_plain()
         place = replace(self.place, waited=tuple(point.metrics), is_left_out=bool(self._repeat))
+        if self._runtime.job.dp > 1 and step.number < self._first_step + FIRST_CHECKS:
+            place = replace(place, items=self._same_items.digest(step.batch_was_asked_for))
+        saved = self._first_step, point.course.save_at
+        if step.number % point.checkpoint_steps == 0 or step.number in saved:
+            place = replace(place, randomness=snapshot.pack(tuple(self._randomness)))
         return Offer(
             parameters,
             state.buffers(),
@@ -372,6 +395,8 @@ class Loop:
             self._state.own.count()
         reports = dict(zip(decided.members, average.reports, strict=True))
         left_out = [replica for replica, report in reports.items() if report.place.is_left_out]
+        places = {replica: each.place for replica, each in reports.items() if each.place.counts}
+        self._same_items.compare([p.items for p in places.values()], not point.numbers.unverified)
         used = course.use(decided.members, decided.joined, left_out)
 
         def leave_out() -> None:
@@ -389,6 +414,9 @@ class Loop:
         self.guards.close_passes(counts=True)
         self._state.settle()
         step.reduced = True
+        drawn = {replica: each.randomness for replica, each in places.items() if each.randomness}
+        update = Update(loop=course.loop, step=step.number, randomness=drawn, shared=step.shared)
+        self._updates.reduced(self._state, update, is_saved)
         course.note_own({replica: reports[replica].own for replica in used})
         course.shared_in = course.shared_in | dict.fromkeys(step.shared, step.number)
         course.shared_last = course.shared_last | step.shared
@@ -427,6 +455,8 @@ class Loop:
             self._automatic.note_schedules()
 
     def _take_copy(self) -> None:
+        self._leftovers.forget()
+        self._updates.expected = None
         course = self._point.course
         if course.loop != self.place.loop:
             self._runtime.restart("the job has gone on to another loop while it was away")
@@ -465,8 +495,9 @@ class Loop:
             self._automatic.update(step.number)
         if self._point.withheld:
             self._point.withheld.end()
+        self._updates.applied(self._state)
         course.step += 1
-        step.committed, self._is_torn = True, False
+        step.committed, self.has_committed, self._is_torn = True, True, False
         self._point.show()
         runtime.position.applied()
         runtime.tell(self._driver.applied, course.step == course.save_at)
@@ -503,6 +534,7 @@ class Loop:
                 "not count; put the lines after the block under `if step.committed:`"
             )
         self._finish_attempt(is_leaving=True)
+        self._updates.at_top(self._state)
         self.guards.close_passes(counts=False)
         if self._automatic and point.holds_state:
             self._automatic.check_schedules()
@@ -510,7 +542,8 @@ class Loop:
         runtime.position.end_passes()
         self._checkpoints.wait()
         if was_in_step := point.holds_state:
-            self._checkpoints.note_waiting(self._driver.view, point.course.step, point.metrics)
+            own = {self.place.loop: self._state.own.close()} if self.ending == "refused" else None
+            self._checkpoints.note_waiting(self._driver.view, point.course.step, point.metrics, own)
         runtime.position.move(state="running", between_steps=False)
         before = copy.copy(point.course)
         self._state.mark()

@@ -86,6 +86,16 @@ class Own:
         self._replayed = start or self._kept
         self._kept = counted if replays else self._kept
 
+    def with_later(self, counted: bytes, later: bytes) -> bytes:
+        """For a script that had moved some after `reduce()`, and now does so in its block.
+
+        A count stands where those lines left it. What a loader had fetched there was never used.
+        """
+        if not (later and counted and self.objects):
+            return counted
+        both = zip(self.objects, self._unpack(counted), self._unpack(later), strict=True)
+        return snapshot.pack([was if is_a_source(each) else now for each, was, now in both])
+
     def replay_again(self) -> None:
         """For a warm-up that has missed. Its iterator may have begun by resetting its object."""
         for index, state in enumerate(self._unpack(self._replayed)):
@@ -230,6 +240,10 @@ class Own:
         if is_bare:
             dataloaders.mend_after_load(each, state)
             self._unshown[index] = _digest(self._shown(index)), state
+
+
+def is_a_source(each: object) -> bool:
+    return isinstance(each, Iterable) or hasattr(each, "__next__")
 
 
 def _digest(state: Any) -> bytes:

@@ -5,10 +5,14 @@ being set back.
 """
 
 import gc
-from collections.abc import Sequence
+import inspect
+from collections import deque
+from collections.abc import Iterator, Sequence
 from itertools import cycle, islice
-from types import CellType, FunctionType, GeneratorType
+from types import CellType, FrameType, FunctionType, GeneratorType
 
+import numpy
+import torch
 from torch.utils.data import DataLoader
 
 MAX_WRAPPERS = 6
@@ -27,6 +31,36 @@ def read_by_generators(objects: Sequence[object]) -> list[object]:
                 reached.update(id(each.__globals__.get(name)) for name in each.__code__.co_names)
             reached.update(map(id, gc.get_referents(each) if type(each) is CellType else [each]))
     return [each for each in objects if id(each) in reached]
+
+
+def keepers(frame: FrameType | None) -> Iterator[object]:
+    """The generators' frames and the objects through which a call has come, and that outlast it."""
+    for depth in range(MAX_WRAPPERS):
+        if frame is None:
+            return
+        code = frame.f_code
+        if code.co_flags & inspect.CO_GENERATOR:
+            yield frame
+        elif code.co_varnames[:1] == ("self",) and (code.co_name == "__next__" or not depth):
+            holder = frame.f_locals.get("self")
+            parts = getattr(holder, "__dict__", {}).values()
+            if not any(isinstance(each, torch.nn.Module) for each in (holder, *parts)):
+                yield holder
+        elif depth:
+            return
+        frame = frame.f_back
+
+
+def amounts_in(keeper: object) -> dict[str, object]:
+    """Its whole numbers, and the sizes of what it holds."""
+    values = keeper.f_locals if type(keeper) is FrameType else getattr(keeper, "__dict__", {})
+    found: dict[str, object] = {}
+    for name, value in values.items():
+        if isinstance(value, torch.Tensor | numpy.ndarray):
+            found[name] = value.numel() if isinstance(value, torch.Tensor) else value.size
+        elif isinstance(value, list | tuple | deque | dict | str | bytes | int):
+            found[name] = value if isinstance(value, int) else len(value)
+    return found
 
 
 def read_by_a_cycle(sources: Sequence[object]) -> object | None:

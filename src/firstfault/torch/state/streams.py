@@ -6,6 +6,7 @@ was taken. `passes` records that, and `resuming` comes to it again.
 """
 
 import copy
+import sys
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
@@ -16,7 +17,7 @@ from torch.overrides import TorchFunctionMode
 
 from firstfault.torch import skeleton
 from firstfault.torch.refusal import RefusalError
-from firstfault.torch.state import dataloaders, draws, randomness, trails
+from firstfault.torch.state import dataloaders, draws, randomness, readers, trails
 from firstfault.torch.state.ordering import Ordering
 from firstfault.torch.state.passes import END, Failure, Pass, Place
 from firstfault.torch.state.randomness import Randomness
@@ -60,6 +61,7 @@ class Stream:
         self._was_tried = False  # an attempt at this step has taken some
         self._settings: dict[str, Any] | None = None  # of its source, from the top until a read
         self._is_steered = False  # a block has changed those before it read
+        self.readers: list[object] = []  # of this attempt, that may keep a part of an item
         self.given = 0  # of its own items, even if again
         self.is_open = False  # the script is in a block, before `reduce()`
         self.was_read_outside = self.has_run_out = False
@@ -72,6 +74,8 @@ class Stream:
             return self._lent.popleft()
         self.has_run_out |= self._lent is not None
         self.was_read_outside |= not self.is_open
+        if self.is_open and not self._taken:
+            self.readers = list(readers.keepers(sys._getframe().f_back))
         if self._pass and self._settings is not None:
             self._is_steered |= self._settings != self._pass.ordering.settings()
             self._settings = None
@@ -96,7 +100,7 @@ class Stream:
 
     def open(self) -> None:
         """Its seeds follow from the script's own, as that comes to its first attempt."""
-        self.is_open = True
+        self.is_open, self.readers = True, []
         self._seeds = self._seeds or draws.seeds_now(self._number)
         self._settings = self._pass.ordering.settings() if self._pass else None
 

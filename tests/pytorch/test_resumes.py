@@ -1,0 +1,174 @@
+"""A new process goes on as the old ones would have, or stops before it does otherwise."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from tests.run.conftest import needs_torch
+
+pytestmark = [pytest.mark.job, needs_torch]
+
+KEPT = Path(__file__).parents[1] / "fixtures/checkpoints"
+
+RESTARTS = """
+    def restart_in(step, number, saved):
+        if step.number == number and not job.generation:
+            await_checkpoint(saved)
+            open(f"ready-{job.replica}", "w").close()
+            await_file("ready-0"), await_file("ready-1")
+            die_once()
+"""
+
+MEAN_LOSS = """
+    job.track(model, optimizer)
+    for epoch in job.phases([1, 2]):
+        losses = []
+        for step in job.steps(6 * epoch):
+            with step:
+                if (str(step.number), job.replica) == (sys.argv[1], 1):
+                    die_once()
+                (loss := model(torch.ones(2) * step.batch).sum()).backward()
+            if step.committed:
+                losses.append(loss.item())
+        if (sys.argv[1], epoch, job.generation) == ("all", 2, 0):
+            await_checkpoint(12)
+            die_once()
+        note(mean=sum(losses) / len(losses))
+"""
+
+
+@pytest.mark.parametrize(("dies_in", "finishers"), [(5, [0, 1]), (11, [0])])
+def test_a_replacement_that_has_no_losses_to_average_does_not_end_the_job(job, dies_in, finishers):
+    done = job(MEAN_LOSS, dies_in)
+    assert done.status == 0 and "full restart" not in done.output
+    assert len(done.told("Verdict: attributed")) == 1
+    assert sorted(note["replica"] for note in done.notes if note["step"] == 12) == finishers
+
+
+def test_nor_does_a_restart_from_an_epochs_end(job):
+    done = job(MEAN_LOSS, "all", hosts=1)
+    assert (done.status, [note["step"] for note in done.notes]) == (0, [6, 12])
+    assert "step-7" in done.output
+
+
+UPDATES = f"""{RESTARTS}
+    limit, updates, average = 99, 0, model.bias.detach() * 0
+    job.track(model, optimizer)
+    for step in job.steps(14, manual=True):
+        with step:
+            restart_in(step, 13, saved=10)
+            model(torch.rand(2) + step.batch).sum().backward()
+            step.reduce()
+            limit = 0.1 if step.number == 5 or (step.number > 5 and sys.argv[1] != "limit") else limit
+            torch.nn.utils.clip_grad_norm_(model.parameters(), limit)
+            optimizer.step(), optimizer.zero_grad()
+        if step.committed:
+            updates = updates + 1 if sys.argv[1] == "counter" else job.step
+            optimizer.param_groups[0]["lr"] = 0.01 / updates
+            average.lerp_(model.bias.detach() * 0 + 1, 0.1)
+    note(average=average.item())
+"""
+
+
+@pytest.mark.parametrize(
+    ("lost", "status", "said"),
+    [
+        ("limit", 1, "step 10 moves the weights otherwise"),
+        ("counter", 1, "step 10 sets 'lr' in group 0"),
+        ("nothing", 0, "step 10 gives the same update"),
+    ],
+)
+def test_a_restart_must_make_the_same_update_of_the_same_mean(job, lost, status, said):
+    done = job(UPDATES, lost, flags=["--no-sit-out"])
+    assert done.status == status and said in done.output
+
+
+@pytest.mark.xfail(strict=True, reason="nothing that is tracked depends on it")
+def test_an_average_that_is_not_tracked_is_kept_or_refused(job):
+    done = job(UPDATES, "nothing", flags=["--no-sit-out"])
+    assert done.status == 1 or done.notes[0]["average"] == pytest.approx(1 - 0.9**14)
+
+
+def test_a_rerun_whose_data_is_divided_among_more_replicas_is_refused(job):
+    text = """
+        own = range(job.replica, 96, int(os.environ["WORLD_SIZE"]))
+        job.track(model, optimizer, own=[items := job.stream(own)])
+        for step in job.steps(job.step + 3):
+            with step:
+                model(torch.ones(2) * next(items)).sum().backward()
+    """
+    assert job(text, hosts=1).status == 0
+    done = job(text, hosts=2)
+    assert done.status == 1 and "places of 1 replicas" in done.output
+
+
+def test_a_lead_that_has_sat_out_does_not_lead(job):
+    done = job("""
+        job.track(model, optimizer)
+        for step in job.steps(9):
+            with step:
+                model(torch.ones(2) * step.batch).sum().backward()
+            if step.committed and (job.step, job.replica) == (5, 0):
+                while not os.path.exists("went-on"):
+                    time.sleep(0.05)
+                note(leads=job.leads)
+            if step.committed and job.step == 7:
+                open("went-on", "w").close()
+    """)
+    assert (done.status, [note["leads"] for note in done.notes]) == (0, [False])
+
+
+def test_a_stop_exports_no_weights_that_are_not_finite(job, tmp_path):
+    text = """
+        import glob, subprocess
+        job.track(model, optimizer)
+        for total in job.phases([2, 10**6]):
+            for step in job.steps(total, manual=True):
+                with step:
+                    step.reduce()
+                    if step.number == 4:
+                        model.bias.data += math.nan
+                        config, = glob.glob("logs/*/firstfault.toml")
+                        command = [sys.executable, "-m", "firstfault", "stop", "-y", "--wait=0", "-c", config]
+                        with job.long_section(100):
+                            subprocess.run(command, env={"PATH": os.environ["PATH"]})
+                        wait_for(lambda: view().stopping)
+            job.write("model", lambda file: file.write(b"%d" % job.step))
+    """
+    done = job(text, hosts=1, flags=[f"--log-dir={tmp_path}/logs"])
+    assert (done.status, (tmp_path / "model").read_text()) == (1, "2")
+    assert "mend what made it diverge" in done.output
+
+
+@pytest.mark.parametrize(("items", "status"), [("range(3)", 0), ("range(1, 3)", 1), ("[2]", 1)])
+def test_a_checkpoint_of_format_3_keeps_exports_and_skips_no_epoch(run, tmp_path, items, status):
+    pytest.importorskip("torchdata")
+    shutil.copytree(KEPT / "2e3414c-epochs", folder := tmp_path / "checkpoints")
+    (export := tmp_path / "first").write_text("step 0")
+    text = (KEPT / "epochs.py").read_text()
+    patch = (
+        "import firstfault.torch\nplain = firstfault.torch.Training.phases\n"
+        "def phases(job, _):\n"
+        f"    job.write({str(export)!r}, lambda file: file.write(b'later'))\n"
+        f"    return plain(job, {items})\n"
+        "firstfault.torch.Training.phases = phases\n"
+    )
+    (script := tmp_path / "epochs.py").write_text(patch + text)
+    done = run("--elastic", "--local-hosts=2", script, folder, "stream")
+    assert (done.wait(), export.read_text()) == (status, "step 0")
+    assert ("other items than before" in done.output) == bool(status)
+
+
+def test_a_count_that_had_moved_after_the_block_goes_on_from_there_once_it_is_mended(job):
+    text = """
+        job.track(model, optimizer, own=[place := firstfault.torch.Counts(at=0)])
+        for step in job.steps(5):
+            with step:
+                at, place.at = place.at, place.at + (sys.argv[1] == "mended")
+                train(step, at=at)
+            place.at += step.committed and sys.argv[1] != "mended"
+    """
+    runs = [job(text, form, hosts=1) for form in ("late", "mended")]
+    assert [done.status for done in runs] == [1, 0]
+    assert [note["at"] for done in runs for note in done.notes] == [0, 1, 2, 3, 4]
