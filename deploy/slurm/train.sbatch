@@ -15,7 +15,7 @@
 #SBATCH --time=24:00:00
 #SBATCH --signal=B:USR1@600
 set -euo pipefail
-warned=false
+warned=false reason=''
 trap 'warned=true' USR1 # at once, since a short job may be warned before it has started
 
 export FIRSTFAULT_CONFIG=${FIRSTFAULT_CONFIG:-/etc/firstfault/firstfault.toml}
@@ -61,7 +61,22 @@ runs() { # whether that job is this one, and has not ended
   look
   [[ $job == "slurm-$SLURM_JOB_ID" && $condition != ended ]]
 }
+stop_now() { # as failed, if it was given up
+  if runs; then firstfault stop --now --yes --wait 0 ${reason:+"--failed=$reason"} || true; fi
+}
+is_preempted() { # in a grace time, Slurm has ended the steps, and has yet to end this script
+  local shown
+  shown=$(SLURM_TIME_FORMAT=%s scontrol show job "$SLURM_JOB_ID" 2>&1) &&
+    [[ $shown =~ StartTime=([0-9]+).*[[:space:]]PreemptTime=([0-9]+) ]] &&
+    ((BASH_REMATCH[2] >= BASH_REMATCH[1]))
+}
 give_up() {
+  if is_preempted; then # a script that exits by itself is not requeued
+    echo "firstfault: the job is preempted; waiting for Slurm to end it" >&2
+    stop_now
+    while is_preempted; do sleep 2; done
+  fi
+  reason=$1
   echo "firstfault: giving up: $1" >&2
   exit 1
 }
@@ -125,7 +140,10 @@ look_after() { # the stop is asked for until it shows, since no coordinator may 
 failure() { # how this job ended, unless it ended well. The next may have begun by now
   { firstfault history --json --last 10000 || true; } | python3 -c '
 import json, sys
-rows = [row for row in json.loads(sys.stdin.read() or "[]") if row["kind"] in ("begin", "end")]
+rows = json.loads(sys.stdin.read() or "[]")
+if len(rows) == 10000:  # a long job began before these
+    rows.insert(0, {"kind": "begin", "text": sys.argv[1] + " begins"})
+rows = [row for row in rows if row["kind"] in ("begin", "end")] + [{"text": "how the job ended is not known"}]
 ends = [end["text"] for begin, end in zip(rows, rows[1:]) if begin["text"].startswith(sys.argv[1] + " begins")]
 how = ends[-1] if ends else "how the job ended is not known"
 print("" if how.startswith(("the job ended (finished)", "the job ended (stopped)")) else how)' "slurm-$SLURM_JOB_ID"
@@ -168,6 +186,12 @@ task() {
 }
 
 make_way
+# Slurm also requeues a job when this script's node reboots. Only then is the mark left behind.
+mark=job-$SLURM_JOB_ID.running
+if ((${SLURM_RESTART_COUNT:-0} && !restarts)) && [[ -e $mark ]]; then
+  rm -f "$mark"
+  give_up "Slurm requeued the job after its first node was lost, and restarts is 0"
+fi
 export elastic
 export -f look runs await_the_end save_in_time task
 srun --ntasks-per-node=1 --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0 \
@@ -175,11 +199,14 @@ srun --ntasks-per-node=1 --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0
 agents=$!
 
 finish() { # after scancel too. A job that is left running would have its hosts blamed for silence
-  if runs; then firstfault stop --now --yes --wait 0 || true; fi
+  rm -f "$mark"
+  stop_now
   kill "$agents" 2>/dev/null || true
 }
 trap finish EXIT
 
+touch "$mark"
+sync "$mark" .
 begin
 await_the_end look_after || give_up "$(say held)"
 for _ in {1..30}; do # a coordinator that lags may lack the end

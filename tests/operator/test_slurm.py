@@ -74,6 +74,42 @@ def test_a_job_that_cannot_go_on_gives_up_its_allocation(url, tmp_path, status, 
     ended = submit(stage(tmp_path, **status))
     assert ended.returncode == code and ended.stderr.strip().endswith(reason)
     assert ("stop --now" in (tmp_path / "calls").read_text()) == ("held" in status)
+    assert (f"--failed={reason}" in (tmp_path / "calls").read_text()) == ("held" in status)
+
+
+@pytest.mark.parametrize(
+    ("ending", "restarts", "starts"),
+    [(signal.SIGKILL, 0, 1), (signal.SIGKILL, 3, 2), (signal.SIGTERM, 0, 2)],
+)
+def test_a_script_runs_again_after_a_reboot_only_if_it_may(url, tmp_path, ending, restarts, starts):
+    env, copy = stage(tmp_path, end=FINISHED), tmp_path / "train.sbatch"
+    copy.write_text(SCRIPT.read_text().replace("restarts=0", f"restarts={restarts}"))
+    with subprocess.Popen(["bash", copy], env=env, start_new_session=True) as script:
+        until((tmp_path / "waiting").exists)
+        (os.killpg if ending == signal.SIGKILL else os.kill)(script.pid, ending)
+    before = (tmp_path / "calls").read_text()
+    env = stage(tmp_path, end=FINISHED, condition="ended") | {"SLURM_RESTART_COUNT": "1"}
+    assert subprocess.run(["bash", copy], env=env, timeout=60).returncode == 2 - starts
+    assert (before + (tmp_path / "calls").read_text()).count("start job") == starts
+
+
+def test_a_job_in_its_grace_time_waits_for_slurm_to_requeue_it(url, tmp_path):
+    env = stage(tmp_path, condition="ended", end="the job ended (terminated)")
+    env["SHOWN"] = "StartTime=100 EndTime=260\n   PreemptEligibleTime=100 PreemptTime=200"
+    with subprocess.Popen(["bash", SCRIPT], env=env, stderr=subprocess.PIPE, text=True) as script:
+        try:
+            assert "is preempted" in script.stderr.readline()
+            until((tmp_path / "waiting").exists)
+            assert script.poll() is None
+        finally:
+            script.terminate()
+
+
+def test_a_job_with_a_long_history_has_still_finished(url, tmp_path):
+    env = stage(tmp_path, condition="ended")
+    rows = [{"kind": "checkpointed", "text": ""}] * 9999 + [{"kind": "end", "text": FINISHED}]
+    (tmp_path / "history.json").write_text(json.dumps(rows))
+    assert submit(env).returncode == 0
 
 
 def test_an_answer_that_no_majority_confirmed_ends_no_job(url, tmp_path, monkeypatch):

@@ -134,21 +134,22 @@ def start(
 
 @click.command()
 @click.option("--now", is_flag=True, help="End it with no new checkpoint, as a stuck job needs.")
+@click.option("--failed", default="", metavar="REASON", help="End it at once, as a failed job.")
 @wait_option
 @_yes_option
 @with_client
-def stop(client: Client, now: bool, wait_s: float, yes: bool, as_json: bool) -> None:
+def stop(client: Client, now: bool, failed: str, wait_s: float, yes: bool, as_json: bool) -> None:
     """End the job, with no blame. An elastic job first saves a checkpoint, at its next step."""
     found = client.status()
     if found.condition in ("waiting", "ended"):
         raise Rejected("no job is running")
     loss = ""
-    if now or found.observe_only or not found.elastic:
+    if now or failed or found.observe_only or not found.elastic:
         loss = f" No checkpoint is saved first. A new job would start {_from_checkpoint(found)}."
     _confirm(f"This ends {found.job} on {words.count(found.hosts, 'host')}.{loss}", yes)
-    done = _act(client, as_json, "stop", now=now)
+    done = _act(client, as_json, "stop", now=now, failure=failed[:2000])
     _follow(client, done, wait_s, lambda later: later.condition == "ended")
-    if wait_s and (failure := client.status().failure):
+    if wait_s and not failed and (failure := client.status().failure):
         raise Failure(f"the job failed as it stopped: {failure}", EXIT_ATTENTION)
 
 

@@ -356,6 +356,7 @@ class Action(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     # For `start`: a job file's [job] table, with `timing` and `policy` in it. Else the last job.
     job: dict[str, Any] | None = None
     now: bool = False  # for `stop`: with no new checkpoint
+    failure: Annotated[str, Meta(max_length=2000)] = ""  # for `stop`: end it at once, as failed
     fresh: bool = False  # for `start`: from step 0 instead of the latest checkpoint
     # For `start`: the digest of the command that every agent must have, if it matters.
     command: Annotated[str, Meta(max_length=64)] = ""
