@@ -22,6 +22,11 @@ class Alarm(Struct, frozen=True):
     text: str
     replicas: tuple[int, ...] = ()
 
+    @property
+    def parts(self) -> list[tuple[str, int]]:
+        """Its kind with each of its replicas. Each part begins and ends by itself."""
+        return [(self.kind, replica) for replica in self.replicas or (-1,)]
+
 
 def standing(state: JobState, live: Live | None) -> list[Alarm]:
     return [*recorded(state), *(seen(state, live) if live else ())]
@@ -55,11 +60,6 @@ def seen(state: JobState, live: Live) -> Iterator[Alarm]:
         yield Alarm("no_plan", f"Incident {held[-1].number} has no plan: {live.blocked}.")
     if live.checkpoint_trouble:
         yield Alarm("checkpoints", f"Checkpoints are failing: {live.checkpoint_trouble}.")
-    if (state.job.spares or state.pool()) and not live.ready_spares:
+    has_had_spares = state.job.spares or not set(state.job.hosts).issuperset(state.known)
+    if (has_had_spares or state.pool()) and not live.ready_spares:
         yield Alarm("no_spare", "No spare is ready: the next broken host cannot be replaced.")
-
-
-def is_news(alarm: Alarm, before: list[Alarm]) -> bool:
-    """One that has only lost some of its replicas is not."""
-    same = (each for each in before if each.kind == alarm.kind)
-    return not any(set(each.replicas).issuperset(alarm.replicas) for each in same)

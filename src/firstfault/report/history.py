@@ -6,6 +6,7 @@ or incident is packed once it is old. A read that goes through every incident us
 
 from collections import Counter
 from collections.abc import Iterable
+from math import inf
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -25,6 +26,7 @@ from firstfault.report.models import DiagnosisRow, HistoryRow, Swap
 
 ROWS_IN_A_PAGE = 1024
 ROWS_OF_A_HOST = 20
+FIRST_ALARMED_FORMAT = 5  # of records
 BRIEFS_IN_A_PAGE = 256  # and likewise of other small items that are read all together
 
 
@@ -113,6 +115,7 @@ class Raised(Struct, frozen=True):
     wall_ns: int
     job: str
     alarm: alarms.Alarm
+    was_sendable: bool  # by the release that recorded it
 
 
 class History:
@@ -136,7 +139,7 @@ class History:
         self.concluded: PackedList[Concluded] = PackedList(BRIEFS_IN_A_PAGE)
         self.claims: Counter[str] = Counter()  # of all verdicts that name a host
         self.conclusions: Counter[str] = Counter()  # one for each host of each diagnosis
-        self._alarms: list[alarms.Alarm] = []  # that stood after the last entry
+        self._stood_since: dict[tuple[str, int], int] = {}  # for each alarm's parts, the slot
         self.hook_outcomes: Counter[str] = Counter()
         self.orphans: list[str] = []  # in words, since an operator last acted
         self.hosts: dict[str, None] = {}  # of this job and every earlier one
@@ -191,7 +194,7 @@ class History:
         elif entry.actor:
             self.orphans = []
         self._note_quarantines(aside, slot, entry.wall_ns)
-        self._note_alarms(slot, entry.wall_ns)
+        self._note_alarms(slot, entry)
         routine = isinstance(record, records.Checkpointed | records.Finished) or (
             isinstance(record, records.Note) and record.topic == "pace"
         )
@@ -242,11 +245,20 @@ class History:
                 if host in course.roots and host not in course.broken:
                     course.broken += (host,)
 
-    def _note_alarms(self, slot: int, wall_ns: int) -> None:
-        before, self._alarms = self._alarms, list(alarms.recorded(self.state))
-        for alarm in self._alarms:
-            if alarms.is_news(alarm, before):
-                self.raised.append(Raised(slot, wall_ns, self.state.job.name, alarm))
+    def is_still_news(self, raised: Raised) -> bool:
+        """A job has failed for good. Any other alarm would be untrue once it is over."""
+        if raised.alarm.kind == "failed" and raised.was_sendable:
+            return True
+        since = (self._stood_since.get(part, inf) for part in raised.alarm.parts)
+        return min(since) <= raised.slot
+
+    def _note_alarms(self, slot: int, entry: Entry) -> None:
+        before, self._stood_since = self._stood_since, {}
+        for alarm in alarms.recorded(self.state):
+            self._stood_since |= {part: before.get(part, slot) for part in alarm.parts}
+            if not before.keys() >= set(alarm.parts):
+                job, is_sendable = self.state.job.name, entry.format >= FIRST_ALARMED_FORMAT
+                self.raised.append(Raised(slot, entry.wall_ns, job, alarm, is_sendable))
 
     def _note_quarantines(self, before: dict[str, Aside], slot: int, wall_ns: int) -> None:
         """A drain cannot be undone, so none is due while its host may yet be cleared."""

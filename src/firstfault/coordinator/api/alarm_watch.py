@@ -1,7 +1,7 @@
 """Says when an alarm that no record tells of is to be sent, and when its end is.
 
-The ledger numbers each kind's episodes, by the notes that settle their hooks. So any coordinator
-gives an episode the same id, and one that takes over neither repeats it nor misses its end.
+The ledger numbers each kind's episodes. A note opens one before anything is sent, and others settle
+its two hooks. So any coordinator gives an episode the same id, and none that began lacks its end.
 """
 
 from collections.abc import Container, Iterator
@@ -22,6 +22,11 @@ class Notice(NamedTuple):
     is_over: bool = False
 
 
+def opening(name: str) -> str:
+    """The id of the request that records that this episode has begun."""
+    return f"alarm/{name}"
+
+
 class AlarmWatch:
     def __init__(self) -> None:
         self._standing: dict[AlarmKind, Alarm] = {}
@@ -38,7 +43,9 @@ class AlarmWatch:
             episodes = (f"{kind}-{number}-{ledger:x}" for number in count(1))
             name = next(each for each in episodes if f"hook/{each}-over" not in requests)
             was_sent, alarm = f"hook/{name}" in requests, self._standing.get(kind)
-            if alarm and not was_sent and now_s - at_s >= RAISED_AFTER_S:
+            if not was_sent and opening(name) in requests:
+                yield Notice(name, alarm or Alarm(kind, f"The alarm {kind} was raised."))
+            elif alarm and not was_sent and now_s - at_s >= RAISED_AFTER_S:
                 yield Notice(name, alarm)
             elif was_sent and not alarm and now_s - at_s >= OVER_AFTER_S:
                 yield Notice(f"{name}-over", Alarm(kind, f"The alarm {kind} is over."), True)

@@ -23,7 +23,7 @@ import structlog
 from msgspec import Struct
 
 from firstfault.config.hooks import HooksTable
-from firstfault.coordinator.api.alarm_watch import AlarmWatch, Notice
+from firstfault.coordinator.api.alarm_watch import AlarmWatch, Notice, opening
 from firstfault.coordinator.api.service import REQUEST_TIMEOUT_S, Service
 from firstfault.coordinator.local import NoQuorum, Refused
 from firstfault.job import hostlist
@@ -84,7 +84,7 @@ def _webhooks(history: History, since_ns: int) -> Iterator[Owed]:
             text += f"\nClaim: {row.shown}" * bool(row.shown) + f"\nAction: {row.action}"
             yield _webhook(name, job, text, incident=row)
     for each in history.raised:
-        if each.wall_ns >= since_ns:
+        if each.wall_ns >= since_ns and history.is_still_news(each):
             yield _alarm_hook(each.job, Notice(f"{each.alarm.kind}-{each.wall_ns:x}", each.alarm))
     for ended in history.concluded:
         if ended.wall_ns >= since_ns:
@@ -196,10 +196,14 @@ class Hooks:
 
     async def _settle(self, hook: Owed) -> None:
         await self._wait_for_turn(hook)
+        if hook.id in self._seen() and opening(hook.id) not in self._service.state.requests:
+            await self._record(Note("alarm", f"raised {hook.id}"), opening(hook.id))
         outcome = f"capped {hook.id}" if hook.capped else await self._deliver(hook)
+        await self._record(Note("hook", outcome), f"hook/{hook.id}")
+
+    async def _record(self, note: Note, request_id: str) -> None:
         while True:
             with suppress(NoQuorum, Refused):
-                note, request_id = Note("hook", outcome), f"hook/{hook.id}"
                 await self._service.local.request(note, request_id, "", REQUEST_TIMEOUT_S)
                 return
             await asyncio.sleep(POLL_S)
