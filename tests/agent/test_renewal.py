@@ -38,6 +38,12 @@ def test_a_record_is_told_again_with_its_own_time(line):
     assert (again.text, again.wall_ns, again.slot) == (line, first.wall_ns, 3)
 
 
+def test_the_old_time_of_a_record_that_is_told_again_is_no_jump_of_the_clock():
+    successor = renewed(idle_with(XID_79))
+    successor.wait(2)
+    assert successor.faults() and successor.beat.setting.number == 0
+
+
 @pytest.mark.parametrize("void", ["released", "echoed"])
 def test_a_links_error_that_was_voided_is_not_told_again_but_a_later_one_is(void):
     agent = idle_with(XID_74)

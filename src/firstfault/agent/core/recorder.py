@@ -157,14 +157,16 @@ class Recorder:
         peer: str = "",
         hold_s: float = 0.0,
         telling: bool = False,
+        logged_ns: int = 0,
     ) -> None:
+        """`logged_ns` dates an event that is told again."""
         stream = self._urgent
         stream.seq += 1
         self.setting(now)
         self._order += 1
         event = Event(
             self._host, self.incarnation, "urgent", stream.seq, self._order,
-            self.clock.stamp(now.wall_ns), now.wall_ns, self.epoch, self.slot,
+            self.clock.stamp(now.wall_ns), logged_ns or now.wall_ns, self.epoch, self.slot,
             role, kind, text[:MAX_TEXT_CHARS], rank, fault, snapshot,
             self._relayed() if snapshot else (), peer,
         )  # fmt: skip

@@ -127,8 +127,7 @@ class Triage:
 
     def repeat(self, record: Record, now: Now) -> None:
         """Tells of a fatal record again. It counts once, and its time shows if it is an echo."""
-        then = Now(now.mono_s, record.wall_ns or now.wall_ns)
-        self._record_with_snapshot(record.kind, record.line, then, Fault("device"))
+        self._record_with_snapshot(record.kind, record.line, now, Fault("device"), record.wall_ns)
 
     def release(self, slot: int, is_unrecorded: bool, now: Now) -> None:
         """It is of the lines read so far, but for a record that its operator cannot have seen.
@@ -153,11 +152,15 @@ class Triage:
         if noted and self._hardware.is_a_ranks_by_now(self._classify(noted.line)):
             self.convict(noted.kind, noted.line, now)
 
-    def _record_with_snapshot(self, kind: str, line: str, now: Now, fault: Fault | None) -> None:
+    def _record_with_snapshot(
+        self, kind: str, line: str, now: Now, fault: Fault | None, logged_ns: int = 0
+    ) -> None:
         self._reporter.noted = self._hardware.noted
         snapshot = self._reporter.snapshot(now)
         self._kinds.add(kind)
-        self._recorder.urgent("hardware", kind, line, now, fault=fault, snapshot=snapshot)
+        self._recorder.urgent(
+            "hardware", kind, line, now, fault=fault, snapshot=snapshot, logged_ns=logged_ns
+        )
 
     def _take_in(self, clue: Clue, idle: bool, now: Now) -> bool:
         """Whether the line changed what is known of this host, and so has been recorded."""
