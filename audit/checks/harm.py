@@ -53,7 +53,8 @@ def aside(record: Record) -> Iterator[str]:
     """Only a broken host is struck or set aside, and one that was merely silent comes back."""
     strikes: collections.Counter[str] = collections.Counter()
     absent: set[str] = set()
-    returned: set[str] = set()
+    returned: set[str] = set()  # after an absence or an origin, so that the next is their second
+    named: set[str] = set()  # as the one origin of an incident
     barred: set[str] = set()  # for more than an absence, so that only a release brings them back
     for entry in record.entries:
         if any(closing["clears"] for closing in entry.closings):
@@ -62,9 +63,14 @@ def aside(record: Record) -> Iterator[str]:
         if entry.record["type"] == "Release":
             absent -= barred.intersection(entry.record["hosts"])
             barred.difference_update(entry.record["hosts"])
+            named.difference_update(entry.record["hosts"])
         if entry.record["type"] == "Return":
             absent -= set(entry.record["hosts"])
             returned.update(entry.record["hosts"])
+        ended = entry.record["conclusions"] if entry.record["type"] == "Diagnosed" else {}
+        passed = {host for host, found in ended.items() if found["outcome"] == "passed"}
+        returned |= passed & (absent | named)
+        absent -= passed
         if entry.record["type"] == "Diagnosed" and entry.record["aside"]:
             yield f"slot {entry.slot} fails {sorted(entry.record['aside'])}, whose CPUs are sound"
         if entry.record["type"] == "SetAside":
@@ -89,6 +95,8 @@ def aside(record: Record) -> Iterator[str]:
                     yield f"{host} is {why['standing']} for its first silence"
                 elif faults.get(host) == "rank killed" and too_few:
                     yield f"{host} is {why['standing']} after only {strikes[host]} earlier strikes"
+            alone = {f["hosts"][0] for f in findings if len(f["hosts"]) == 1}
+            named |= alone & closing["aside"].keys()
     yield from (f"{host} was absent, and never returned" for host in sorted(absent))
 
 

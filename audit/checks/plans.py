@@ -1,7 +1,7 @@
 """Promises 3 and 4: one plan an epoch, which touches only what depends on its roots."""
 
 import collections
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 
 from audit.checks.record import Entry, Record, recurring_ranks
 from audit.layout import replica_of, replicas_at
@@ -12,12 +12,21 @@ def _verdicts(record: Record, entry: Entry) -> list[dict]:
     return [ruling.record["verdict"] for ruling in rulings if ruling.slot <= entry.slot]
 
 
-def _dependents(record: Record, entry: Entry) -> set[int]:
+def _resumed(record: Record, entry: Entry) -> set[str]:
+    """The roots of a plan's verdicts whose stalls the audit had ended before the plan."""
+    rulings = filter(None, map(record.incidents.get, entry.plan["incidents"]))
+    faults = [fault for ruling in rulings for fault in record.named_faults(ruling)]
+    lasting = {fault["target"] for fault in faults if not record.has_ended(fault, entry.at_s)}
+    return {fault["target"] for fault in faults} - lasting
+
+
+def _dependents(record: Record, entry: Entry, resumed: Collection[str] = ()) -> set[int]:
     """The replicas with a rank on a host that the plan's verdicts, or its eviction, name.
 
     An error that follows the job has ranks for its roots. `recurrence` checks that it did follow.
     """
     roots = {host for verdict in _verdicts(record, entry) for host in verdict["hosts"]}
+    roots.difference_update(resumed)
     roots.update(entry.record.get("hosts", ()))
     held = [place for place, host in enumerate(entry.before) if host in roots]
     ranks = [rank for verdict in _verdicts(record, entry) for rank in recurring_ranks(verdict)]
@@ -61,7 +70,7 @@ def scope(record: Record) -> Iterator[str]:
         moved = {r for place in plan["moves"] for r in replicas_at(record.job, int(place))}
         if extra := (touched | moved - parked) - allowed:
             yield f"epoch {plan['epoch']} touches replicas {sorted(extra)}, which depend on no root"
-        if left := needed - touched - parked:
+        if left := _dependents(record, entry, _resumed(record, entry)) - touched - parked:
             yield f"epoch {plan['epoch']} leaves replicas {sorted(left)} running on a root"
 
 

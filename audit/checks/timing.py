@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from audit.checks.record import Record
+from audit.checks.record import Record, recurring_ranks
 from audit.history import Note
 from audit.layout import replica_of, replicas_at
 
@@ -18,8 +18,20 @@ def stall_limit_s(record: Record) -> float:
     return min(record.job["timing"]["collective_timeout_s"], MAX_STALL_LIMIT_S)
 
 
+def _has_a_cause(record: Record, plan: dict) -> bool:
+    rulings = filter(None, map(record.incidents.get, plan["incidents"]))
+    is_asked_for = plan["trigger"] in ("operator", "eviction")
+    return is_asked_for or any(
+        each.record["verdict"]["hosts"] or recurring_ranks(each.record["verdict"])
+        for each in rulings
+    )
+
+
 def _answered_s(record: Record, fault: Note) -> float | None:
-    """When a verdict named the fault's host, or else a plan replaced the rank."""
+    """When a verdict named the fault's host, or its rank was ended for another cause.
+
+    A sound rank that is ended with its replica leaves the same evidence from then on.
+    """
     stops = fault["rank"] is not None
     is_a_note = fault["what"] == NOTED
     replica = stops and replica_of(record.job, fault["rank"])
@@ -27,6 +39,7 @@ def _answered_s(record: Record, fault: Note) -> float | None:
         named = fault["target"] in entry.record.get("verdict", {}).get("hosts", ())
         named |= is_a_note and fault["target"] in entry.record.get("noted", ())
         replaced = stops and entry.plan and entry.plan["epoch"] > fault["generation"]
+        replaced = replaced and _has_a_cause(record, entry.plan)
         if (named and entry.at_s > fault["at_s"]) or (
             replaced and replica in entry.plan["replicas"] + entry.plan["parked"]
         ):

@@ -180,6 +180,10 @@ LIES = {
     "state: twins": lambda d: d.change("digest", state=["1", "other"]),
     "deadline: only after 61.0 s": lambda d: d.change("failure", at_s=-50),
     "deadline: never answered": lambda d: d.add("failure", at_s=40, target="h1", generation=2),
+    "deadline: at 10.000 was never answered": lambda d: (
+        d.entry(2)["record"]["verdict"].update(hosts=[]),
+        d.record(4, "Pause"),
+    ),
     "patience: stall of 1.0 s": lambda d: d.change("failure", what="rank hung"),
     "promptness: no plan": lambda d: d.entry(2)["record"].update(plan=None),
     "closings: never closed": lambda d: d.closes(),
@@ -336,6 +340,25 @@ def test_a_release_ends_an_absence_only_beside_a_quarantine_that_stands(clears):
     doctor.record(4, "Release", hosts=["h0"])
     found = [text for text in checks.violations(doctor.notes) if "never returned" in text]
     assert len(found) == len(clears)
+
+
+@pytest.mark.parametrize("outcome", ["passed", "inconclusive"])
+def test_an_absent_host_returns_only_by_a_diagnosis_that_it_passes(outcome):
+    doctor = Doctor()
+    doctor.closes(sound.closing(standing="absent"))
+    doctor.record(3, "Diagnosed", conclusions={"h0": {"outcome": outcome}}, aside={})
+    found = [text for text in checks.violations(doctor.notes) if "never returned" in text]
+    assert len(found) == (outcome != "passed")
+
+
+@pytest.mark.parametrize("ended_s", [10.5, 99])
+def test_a_plan_may_leave_a_root_running_only_if_its_stall_had_ended(ended_s):
+    doctor = Doctor()
+    doctor.plan(2, replicas=[], moves={})
+    doctor.change("failure", what="rank hung")
+    doctor.notes.append({"kind": "stall ended", "at_s": ended_s, "host": "h0"})
+    found = [text for text in checks.violations(doctor.notes) if "running on a root" in text]
+    assert len(found) == (ended_s == 99)
 
 
 def test_a_coordinator_may_be_retired():
