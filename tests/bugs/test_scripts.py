@@ -17,7 +17,7 @@ import pytest
 
 HERE = Path(__file__).parent
 LIMIT_S = 850
-RELEASED = "903aec3"  # a script that names it runs that release too
+RELEASES = ("903aec3", "2e3414c")  # a script that names one runs that release too
 ISOLATED = [
     *("env", "--default-signal=INT,QUIT"),
     *("unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"),
@@ -55,8 +55,8 @@ def why_not_isolated():
     return f"needs root and iproute2: {result.stderr.strip()}" if result.returncode else ""
 
 
-def has_the_released_commit():
-    command = ["git", "-C", HERE, "cat-file", "-e", RELEASED]
+def has_commit(commit):
+    command = ["git", "-C", HERE, "cat-file", "-e", commit]
     return subprocess.run(command, capture_output=True).returncode == 0
 
 
@@ -91,8 +91,9 @@ def isolation():
 @pytest.mark.script
 @pytest.mark.parametrize(("script", "flags"), list(cases()))
 def test_script(script, flags):
-    if RELEASED in script.read_text() and not has_the_released_commit():
-        pytest.skip(f"needs commit {RELEASED}, which this checkout lacks")
+    for release in RELEASES:
+        if release in script.read_text() and not has_commit(release):
+            pytest.skip(f"needs commit {release}, which this checkout lacks")
     run(script, flags)
 
 
