@@ -94,6 +94,7 @@ def test_a_failed_diagnosis_shows_the_fault_and_leaves_the_verdict_as_it_was(tmp
         assert f"h2 failed: {WRONG}" in texts[command]
     assert "all_reduce #12 [origin]" in texts["explain"]
     assert "To do: Have h2 repaired" in texts["explain"]
+    assert texts["incidents"].splitlines()[1].split()[3:6] == ["h2", "fault", "failed"]
     assert "shows a fault of h2" in texts["report --incident 1"]
     assert "test     compute" in texts["report --incident 1"]
     for line in ('diagnoses_total{outcome="failed"} 1', "hosts_diagnosing 0", "hosts_broken 1"):

@@ -2,6 +2,7 @@
 
 import pytest
 
+from firstfault import records
 from firstfault.report import goodput
 from firstfault.report.history import History
 from firstfault.sim.history import Chosen
@@ -78,6 +79,20 @@ def test_a_slow_host_is_charged_for_the_steps_that_it_lengthened():
     report, outcome = shown_and_seen(ROOMY, fault("straggler", "h3", at_s=30, factor=2))
     assert [each.cause for each in report.causes] == ["slow"]
     assert report.lost_s == pytest.approx(outcome.cost.lost_s, rel=0.25)
+
+
+def test_a_slow_host_that_is_named_soon_is_not_charged_for_whole_steps():
+    slow = fault("straggler", "h3", at_s=30.2, factor=4)
+    report, outcome = shown_and_seen(ROOMY, slow, step_s=0.5)
+    assert report.lost_s == pytest.approx(outcome.cost.lost_s, rel=0.25)
+
+
+def test_the_stages_of_a_verdict_count_a_wait_for_a_quorum_once():
+    outage = fault("coord_crash", "c1", "c2", at_s=10, for_s=22)
+    scenario = scene(outage, fault("gpu_fatal", "h3", at_s=15), job=ROOMY, duration_s=50)
+    made = (records.decode(each.value).record for each in run(scenario).of(Chosen))
+    ruling = next(each for each in made if isinstance(each, records.Ruling))
+    assert 10 < sum(ruling.spent_s.values()) < 20
 
 
 def test_a_job_with_no_fault_loses_nothing():

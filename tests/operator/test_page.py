@@ -223,3 +223,22 @@ def test_a_card_takes_the_focus_and_gives_it_back(page, url):
     page.keyboard.press("Enter")
     expect(page.locator("#why")).to_be_hidden()
     expect(link).to_be_focused()
+
+
+def test_no_more_spares_are_ready_than_the_pool_has(page, tmp_path, ledger):
+    ledger.live = replace(ledger.live, ready_spares=("h0", "h1", "h3"))  # as just before a plan
+    with serving(tmp_path, ledger) as url:
+        page.goto(url)
+        expect(page.locator("#pool")).to_contain_text("1 of 1 ready")
+
+
+def test_a_card_comes_into_view_again_and_can_be_closed_even_for_no_host(page, url):
+    page.set_viewport_size({"width": 1200, "height": 400})
+    page.goto(f"{url}/#host=h2")
+    expect(page.locator("#why")).to_be_in_viewport()
+    page.locator("#plan a.host", has_text="h2").click()
+    expect(page.locator("#why")).to_be_in_viewport()
+    page.goto(f"{url}/#host=h99")
+    expect(page.locator("#why")).to_contain_text("h99")
+    page.locator("#why .close").click()
+    expect(page.locator("#why")).to_be_hidden()

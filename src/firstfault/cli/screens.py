@@ -95,7 +95,8 @@ def incidents(rows: Iterable[IncidentRow]) -> list[str]:
          "SUMMARY AND ACTION"],
         [
             (r.number, stamp(r.wall_ns), r.outcome, clip(render.hosts(r.hosts), 30),
-             r.claim or "-", ",".join(sorted({each.stage for each in r.tested})) or "-", r.status,
+             "fault" if r.broken else r.claim or "-",
+             ",".join(sorted({each.stage for each in r.tested})) or "-", r.status,
              "cleared" if r.cleared_by else r.closed or "-", _lost(r.cost),
              f"{clip(r.summary, 100)} -> {clip(r.action, 100)}")
             for r in rows

@@ -238,8 +238,8 @@ class Costs:
         self.by_incident[charge.incident] = charge
         seen = bundle.decode(ruling.bundle).laggard if charge.cause == "slow" else None
         if isinstance(seen, Slowness) and seen.delay_s and (slow := slowdown(seen)):
-            charge.lost_s, charge.usual_s = slow.samples * seen.delay_s, seen.step_s - seen.delay_s
-            charge.from_ns = wall_ns - int(slow.samples * seen.step_s * 1e9)
+            charge.lost_s, charge.usual_s = slow.samples * seen.delay_s, self._step_without_s(seen)
+            charge.from_ns = wall_ns - int(slow.samples * (charge.usual_s + seen.delay_s) * 1e9)
         for earlier in [e for e in self.open if e.cause == "sit_out" and e.replicas & replicas]:
             charge.replicas |= earlier.replicas
             charge.wall_ns = min(charge.wall_ns, earlier.wall_ns)
@@ -251,6 +251,17 @@ class Costs:
             earlier.cause, earlier.settled = "", True
         self.open = [each for each in self.open if not each.settled]
         return [charge]
+
+    def _step_without_s(self, seen: Slowness) -> float:
+        """The job's step without its slow host. Each measure of that can only fall short.
+
+        `step_s` trails a slowdown that has just begun, and the usual step holds only a share of it.
+        """
+        least_s = max(seen.step_s, seen.samples[-1].own_s) - seen.delay_s
+        slowed = sum(each.own_s - each.twins_s > seen.delay_s / 2 for each in seen.samples)
+        if (usual := self._usual) and slowed < min(len(seen.samples), usual.samples):
+            return max(least_s, usual.step_s - seen.delay_s * slowed / usual.samples)
+        return least_s
 
     def _charge_last_stall(self, end: Entry) -> None:
         """With no stamp, its proposer has heard no rank since it started, and cannot time that."""

@@ -162,7 +162,9 @@ def _mentions(host: str, incident: Incident, verdict: Verdict, course: Course) -
     for cleared in verdict.cleared:
         if cleared.host == host:
             suspected_as = cleared.suspected_as.replace("_", " ")
-            because = f"It was the {suspected_as}: {cleared.because}"
+            is_final = course.follow_up or cleared.suspected_as == "most_named"
+            when = "" if is_final else ", by the errors that had come before the verdict"
+            because = f"It was the {suspected_as}{when}: {cleared.because}"
             found.append(Mention(number, "cleared", because))
     for finding in verdict.findings:
         cause = hostlist.brief(finding.hosts) or "a cause outside this host"
@@ -199,4 +201,5 @@ def grid(state: JobState, live: Live | None) -> Grid:
     for host, what in doing.items():
         if host in state.places:
             marks.setdefault(what, []).append(host)
-    return Grid(state.begun, state.view.moved, marks, str(state.ledger))
+    moved = {at: host for at, host in state.view.moved.items() if host != state.job.hosts[at]}
+    return Grid(state.begun, moved, marks, str(state.ledger))

@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from firstfault.attribution.verdict import Link, Verdict, claim_of, common_claim
 from firstfault.incident import Incident
+from firstfault.job import hostlist
 from firstfault.records import FollowUp
 from firstfault.report import advice, diagnoses, words
 from firstfault.report.goodput import Figures
@@ -27,7 +28,7 @@ def row(history: History, incident: Incident, figures: Figures | None = None) ->
         hosts=verdict.hosts,
         summary=verdict.summary,
         status=incident.status,
-        action=_action(incident),
+        action=_action(incident, course),
         closed=incident.closing.how if incident.closing else "",
         closing=closing_text(incident),
         cleared_by=incident.cleared_by,
@@ -49,9 +50,10 @@ def closing_text(incident: Incident) -> str:
     return text
 
 
-def _action(incident: Incident) -> str:
-    if incident.plan:
-        return words.plan_line(incident.plan)
+def _action(incident: Incident, course: Course) -> str:
+    if plan := incident.plan:
+        later = [swap.came for swap in course.swaps if swap.came and not plan.moves[swap.place]]
+        return words.plan_line(plan) + f"; {hostlist.brief(later)} came later" * bool(later)
     if incident.would_plan:
         return f"observe-only; would have opened {words.plan_line(incident.would_plan)}"
     if incident.status == "held":

@@ -64,7 +64,9 @@ def status(
         stalled_hosts=len(live.stalled) if live else 0,
         unheard=tuple(live.unheard_s) if live else (),
         spares=tuple(state.pool()),
-        ready_spares=live.ready_spares if live else (),
+        ready_spares=tuple(filter(set(state.pool()).__contains__, live.ready_spares))
+        if live
+        else (),
         aside=tuple(hosts.rows(history, live, state.aside)),
         diagnosing=tuple(
             h for each in state.hosts.diagnoses.open.values() for h in each.order.hosts

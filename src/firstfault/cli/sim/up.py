@@ -71,7 +71,7 @@ def _show_what_to_try(layout: Layout, work: Path) -> None:
     api = layout.config(None)["coordinator"][0]
     host = layout.job.hosts[-1]
     record = shlex.quote(lines.render("xid48", host, 0.0).partition("] ")[2])
-    heading("In another terminal")
+    heading("In another terminal, once the job has started")
     click.echo(f"  export FIRSTFAULT_CONFIG={shlex.quote(str(work / CONFIG_NAME))}")
     click.echo(f"  firstfault status      # or open http://{api['host']}:{api['api_port']}/")
     click.echo(

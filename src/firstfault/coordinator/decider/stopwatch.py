@@ -36,7 +36,13 @@ class Stopwatch:
         at_s, transit_s = max(arrivals, default=(now_s, 0.0))
         windows_s = [each.proof.window_s for each in verdict.findings if each.proof]
         notice_s = max([0.0, *still, *down, *windows_s]) or facts.bundle.stalled_s
-        return {"notice": notice_s, "acknowledge": transit_s, "decide": now_s - at_s}
+        # Those ages ran on while the evidence waited here, as it does with no quorum.
+        decide_s = now_s - at_s
+        return {
+            "notice": max(0.0, notice_s - decide_s),
+            "acknowledge": transit_s,
+            "decide": decide_s,
+        }
 
     def on_plan(
         self, incidents: tuple[int, ...], entry: Entry, slot: int, view: int, step: int, now: Now

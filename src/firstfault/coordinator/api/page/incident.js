@@ -19,14 +19,17 @@ const RELATIONS = {
 const STAGES = {
   notice: "noticing on the host",
   acknowledge: "syncing the evidence",
-  decide: "applying the rules",
+  decide: "the rules, or no quorum",
 };
+
+// What is shown by now, which a failed diagnosis can make more than the verdict claimed.
+export const claimPill = ({ claim, broken }) => claim && pill(broken.length ? "fault" : claim);
 
 export function incidentView(detail, ordering) {
   const { incident, completed: verdict } = detail;
   const hidden = verdict.findings.length - MAX_FINDINGS;
   return [
-    el("h2", {}, `Incident ${incident.number}`, pill(incident.outcome), incident.claim && pill(incident.claim), pill(incident.status),
+    el("h2", {}, `Incident ${incident.number}`, pill(incident.outcome), claimPill(incident), pill(incident.status),
       incident.closed && pill(incident.cleared_by ? "cleared" : incident.closed),
       el("span", { class: "dim" }, time(incident.wall_ns))),
     el("p", { class: "verdict" }, verdict.summary),
@@ -41,7 +44,7 @@ export function incidentView(detail, ordering) {
     hidden > 0 && el("p", { class: "dim" }, `${count(hidden, "more finding")}: `,
       el("code", {}, `firstfault explain ${incident.number} --full`)),
     el("div", { class: "panels" },
-      panel("order", "Clock order beside causal order", ordering && orders(ordering), cleared(verdict, detail.follow_up, ordering)),
+      panel("order", "Clock order beside causal order", ordering && orders(ordering, incident.broken), cleared(verdict, detail.follow_up, ordering)),
       panel("plan", "What was done", plan(detail)),
       panel("storm", "The storm, by kind", storm(detail.storm), detail.logged && el("p", {}, `Errors: ${detail.logged}.`)),
       panel("spent", "What it cost", spent(detail))),
@@ -93,19 +96,20 @@ function chain({ hosts, outcome, rule, chain: links, waiting_ranks: waiting, sym
       hop("then", node("crowd storm", count(stored, "symptom"), "counted after the verdict")));
 }
 
-function orders({ hosts, sightings }) {
+function orders({ hosts, sightings }, broken) {
   if (hosts < 2) {
     return el("p", { class: "dim" }, "No two hosts logged an error, so there is nothing to order.");
   }
   const timed = sightings.filter((one) => one.clock_order !== null);
   timed.sort((a, b) => a.clock_order - b.clock_order);
+  const tone = ({ relation, host }) => (relation === "root" && !broken.includes(host) ? "root origin" : relation);
   const entry = (one, before, after) =>
-    el("li", { class: one.relation, title: one.text },
+    el("li", { class: tone(one), title: one.text },
       el("span", { class: "dim place" }, before), hostLink(one.host), el("span", { class: "dim" }, after));
   const y = (row) => (row + 0.5) * ROW_HEIGHT;
   const thread = (one, row) => {
     const [from, to] = [y(row), y(sightings.indexOf(one))];
-    return svg("path", { class: one.relation, d: `M0 ${from} C 35 ${from} 35 ${to} 70 ${to}` });
+    return svg("path", { class: tone(one), d: `M0 ${from} C 35 ${from} 35 ${to} 70 ${to}` });
   };
   return el("div", { class: "orders" },
     el("small", {}, `First errors of ${count(hosts, "host")}, by clock`), el("span"),

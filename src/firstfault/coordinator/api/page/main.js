@@ -5,7 +5,7 @@ import {
   address, byId, count, el, hostLink, hostLinks, incidentLink, number, pill, prose, route, show, time,
 } from "./dom.js";
 import { Grid } from "./grid.js";
-import { incidentView } from "./incident.js";
+import { claimPill, incidentView } from "./incident.js";
 import { reportView } from "./report.js";
 
 const POLL_MS = 1000;
@@ -40,12 +40,12 @@ async function get(path) {
 }
 
 // A link to a host or an incident that does not exist is worth a sentence, not an outage.
-async function section(path, view) {
+async function section(path, view, missing = (text) => el("p", {}, text)) {
   try {
     return view(await get(path));
   } catch (error) {
     if (error.status !== 404 && error.status !== 400) throw error;
-    return el("p", {}, error.message);
+    return missing(error.message);
   }
 }
 
@@ -95,8 +95,8 @@ async function load(chosen) {
     shown ? section(`incidents/${shown}`, (detail) => incidentView(detail, orderings.get(key)))
       : el("p", { class: "dim" }, asked === null ? "There has been no incident." : `There is no incident ${asked}.`),
     // A browser would read a name of dots or slashes as a step in the path.
-    host && (/^\.*$|\//.test(host) ? el("p", {}, `no job has had the host ${host}`)
-      : section(`hosts/${encodeURIComponent(host)}${asked && shown ? `?incident=${shown}` : ""}`, whyView)),
+    host && (/^\.*$|\//.test(host) ? noHostView(`no job has had the host ${host}`)
+      : section(`hosts/${encodeURIComponent(host)}${asked && shown ? `?incident=${shown}` : ""}`, whyView, noHostView)),
   ]);
   return { status, cells, incidents, history, report, hours, layout, shown, incident, why, chosen };
 }
@@ -174,13 +174,17 @@ const bannerView = ({ condition, headline, attention, suspects, notes }) => [
   el("h1", {}, headline, el("span", {}, attention.length ? "Act now:"
     : !["stalled", "unheard"].includes(condition) && "Nothing needs you now.")),
   attention.map((text) => el("p", { class: "act" }, prose(text))),
-  suspects.map(({ hosts, because }) => el("p", {}, "Suspect, not blamed: ", hostLinks(hosts), because)),
+  suspects.map(({ hosts, because }) => el("p", {}, "Suspect, not blamed: ", hostLinks(hosts), `(${because})`)),
   notes.map((text) => el("p", { class: "dim" }, prose(text))),
 ];
 
+const closeLink = () => el("a", { class: "close", href: address("host", "") }, "close");
+
+const noHostView = (text) => [el("h2", {}, "No such host", closeLink()), el("p", {}, text)];
+
 const whyView = ({ host, answer, mentions, logged, unsearched, history }) => [
   el("h2", {}, host.host, pill(host.standing), host.state === "probation" && pill(host.state), el("span", { class: "dim" }, host.doing),
-    el("a", { class: "close", href: address("host", "") }, "close")),
+    closeLink()),
   el("p", {}, el("b", {}, answer)),
   host.against.map(({ kind, text, wall_ns: at }) =>
     el("p", {}, `Against it since ${time(at)}, ${kind.replace("_", " ")}: ${text}`)),
@@ -211,7 +215,7 @@ function incidentsView(incidents, shown) {
   const row = (one) =>
     incidentLink(one.number, { class: `row ${one.number === shown ? "chosen" : ""}`, "data-key": one.number },
       el("b", {}, `${one.number}. ${one.hosts.slice(0, 2).join(", ") || one.outcome}`),
-      one.hosts.length > 2 && ` +${one.hosts.length - 2}`, one.claim && pill(one.broken.length ? "fault" : one.claim), pill(one.status),
+      one.hosts.length > 2 && ` +${one.hosts.length - 2}`, claimPill(one), pill(one.status),
       one.closed && pill(one.cleared_by ? "cleared" : one.closed),
       el("small", {}, time(one.wall_ns), one.cost.brief && ` · ${one.cost.brief} lost${one.cost.settled ? "" : " so far"}`));
   return [
@@ -253,6 +257,9 @@ onSubmit("login", (token) => {
   refresh();
 });
 addEventListener("click", ({ target }) => {
+  // A link to what is chosen already changes no address.
+  const again = target.closest?.("a[href]");
+  if (again?.href === location.href) byId(again.matches(".host") ? "why" : "incident").scrollIntoView();
   if (!target.dataset?.more) return;
   rows[target.dataset.more] += MORE_ROWS;
   refresh();
