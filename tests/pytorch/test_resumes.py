@@ -49,7 +49,7 @@ def test_a_replacement_that_has_no_losses_to_average_does_not_end_the_job(job, d
 def test_nor_does_a_restart_from_an_epochs_end(job):
     done = job(MEAN_LOSS, "all", hosts=1)
     assert (done.status, [note["step"] for note in done.notes]) == (0, [6, 12])
-    assert "step-7" in done.output
+    assert "step-10" in done.output
 
 
 UPDATES = f"""{RESTARTS}
