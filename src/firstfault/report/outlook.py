@@ -32,6 +32,7 @@ class Outlook:
     def __init__(self, state: JobState, roster: Roster) -> None:
         self._state, self._roster, self._motion = state, roster, roster.motion
         self._heard_from_s = self._heard_at_s = -inf  # the run's first heartbeat, and its latest
+        self._told_at_s = -inf  # the latest that told of moves, as a joiner's does not
         self._halted_at_s = -inf  # when the job last made no headway
         self._stirred_at_s = -inf  # the first move after the latest stall; infinite until then
         self._doubted_at_s: dict[str, float] = {}  # by host, if its latest may have been queued
@@ -61,6 +62,7 @@ class Outlook:
             self._follow(now_s)
         self._heard_at_s, is_stuck = now_s, True
         for duty in duties:
+            self._told_at_s = now_s
             is_stuck &= not duty.moving
             if duty.has_stopped:
                 self._stopped_at_s = now_s
@@ -94,7 +96,7 @@ class Outlook:
 
     def quiet_s(self) -> float:
         """As of the latest heartbeat, since ranks may have moved unheard after it."""
-        return self._motion.quiet_s(self._roster.timing, self._heard_at_s)
+        return self._motion.quiet_s(self._roster.timing, self._told_at_s)
 
     def _has_just_stepped(self, now_s: float) -> bool:
         return self._motion.has_just_stepped(now_s) or now_s <= self._stands_until_s
