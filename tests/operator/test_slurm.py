@@ -87,10 +87,9 @@ def test_a_script_runs_again_after_a_reboot_only_if_it_may(url, tmp_path, ending
     with subprocess.Popen(["bash", copy], env=env, start_new_session=True) as script:
         until((tmp_path / "waiting").exists)
         (os.killpg if ending == signal.SIGKILL else os.kill)(script.pid, ending)
-    before = (tmp_path / "calls").read_text()
     env = stage(tmp_path, end=FINISHED, condition="ended") | {"SLURM_RESTART_COUNT": "1"}
     assert subprocess.run(["bash", copy], env=env, timeout=60).returncode == 2 - starts
-    assert (before + (tmp_path / "calls").read_text()).count("start job") == starts
+    assert (tmp_path / "calls").read_text().count("start job") == starts
 
 
 def test_a_job_in_its_grace_time_waits_for_slurm_to_requeue_it(url, tmp_path):

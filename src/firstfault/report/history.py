@@ -187,7 +187,7 @@ class History:
             self.hook_outcomes[record.text.partition(" ")[0]] += 1
         elif isinstance(record, records.Begin | records.AddSpares):
             self.hosts.update(state.known)
-        elif isinstance(record, records.Evict):
+        elif isinstance(record, records.Evict | records.QueueDiagnosis):
             self.hosts.update(dict.fromkeys(record.hosts))
         if isinstance(record, records.Note) and record.kept:
             self.orphans.append(entries.describe(entry, len(state.incidents)))

@@ -68,9 +68,7 @@ def status(
         if live
         else (),
         aside=tuple(hosts.rows(history, live, state.aside)),
-        diagnosing=tuple(
-            h for each in state.hosts.diagnoses.open.values() for h in each.order.hosts
-        ),
+        diagnosing=tuple(h for each in state.hosts.diagnoses.open.values() for h in each.wanted),
         incidents=len(state.incidents),
         last_incident=incidents.row(history, last, Figures(history, live, now_ns))
         if last

@@ -22,7 +22,7 @@ from firstfault.agent.core.process import Process
 from firstfault.agent.core.recorder import Recorder
 from firstfault.agent.core.reporter import Reporter
 from firstfault.effects import Now
-from firstfault.evidence.events import SYMPTOM_ROLES, Fault
+from firstfault.evidence.events import COVERED, SYMPTOM_ROLES, Fault
 from firstfault.evidence.logs.classify import KILLS, OF_SHARED_STORAGE, UNPROVEN, Reading
 from firstfault.evidence.logs.kernel import is_from_a_program
 from firstfault.evidence.positions import Outage
@@ -59,6 +59,7 @@ class Triage:
         self._kill: Clue | None = None
         self._errors = (0, 0)  # an epoch, and the lines read in it that were not benign
         self._is_news = False  # a fatal line has been read that was not of the backlog
+        self._fatal_in_backlog = ""  # the latest such line
         self.has_caught_up = False  # the agent has had orders, so its logs' backlog is read
         self.hosts: tuple[str, ...] = ()  # the job's
 
@@ -132,10 +133,12 @@ class Triage:
     def release(self, slot: int, is_unrecorded: bool, now: Now) -> None:
         """It is of the lines read so far, but for a record that its operator cannot have seen.
 
-        A line of the backlog may be older than a repair, and nothing here dates it. So a host
-        that was away at its release is diagnosed instead.
+        A line of the backlog may be older than a repair, and nothing here dates it. So its host
+        is diagnosed instead.
         """
         hardware = self._hardware
+        if self._fatal_in_backlog and not self.has_caught_up:
+            self._record_with_snapshot(COVERED, self._fatal_in_backlog, now, None)
         if not (is_unrecorded and self._is_news and hardware.broken):
             hardware.release(slot)
             self._reporter.noted, self._is_news = hardware.noted, False
@@ -177,6 +180,8 @@ class Triage:
             was_broken = self._hardware.broken
             is_recorded = self._weigh(clue, idle, now)
             self._is_news |= self.has_caught_up and self._hardware.broken and not was_broken
+            if self._hardware.broken and not self.has_caught_up:
+                self._fatal_in_backlog = clue.line
             return is_recorded
         if not self._port_changed(clue):
             return False
