@@ -1,5 +1,7 @@
 """A joiner holds the state once it has trained, whether or not its own agent can say so."""
 
+import pytest
+
 from tests.decider.site import Site
 
 
@@ -14,3 +16,17 @@ def test_the_steps_of_its_twins_show_that_an_unheard_joiner_has_healed():
     assert site.state.replicas.unproven == {1}
     site.wait(5)
     assert site.state.replicas.holders == set(range(6))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing has shown that it trains")
+def test_so_its_last_twins_death_within_those_steps_rolls_nothing_back():
+    site = Site.training(pp=3, spares=6)
+    site.break_gpu("h3")
+    site._loaded.add((1, site.state.view.generation(1)))
+    while site.state.view.healing:
+        site.wait(0.1)
+    for host in site.state.plans[0].moves.values():
+        site.lose_agent(host)
+    site.wait(2)
+    site.break_gpu("h0")
+    assert site.state.plans[1].scope == "partial"

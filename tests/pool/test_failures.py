@@ -76,3 +76,9 @@ def test_a_holder_that_may_have_a_new_fatal_record_is_swapped_and_tested():
     site.wait(8)
     assert (site.state.places["spare0"], site.outcomes("h1")) == (1, ["passed"])
     assert (site.state.aside, site.drained) == ({}, [])
+
+
+def test_a_host_that_no_job_has_had_is_known_once_it_is_to_be_tested():
+    site = PoolSite.training()
+    site.choose(records.QueueDiagnosis(("new",)))
+    assert "new" in site._history.hosts

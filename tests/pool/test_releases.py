@@ -57,3 +57,12 @@ def test_a_host_that_missed_its_release_gets_no_place_untested(leaves, state):
     site.wait(5)
     assert site.state.host_state("spare0") == state
     assert list(site.state.hosts.diagnoses.queue) == (["spare0"] if state == "fenced" else [])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one from before it reads the same")
+def test_a_line_that_came_after_the_release_while_its_agent_was_down_convicts():
+    driver = Driver(host="s0", memory=Memory(slot=1))
+    driver.do("on_lines", [XID_79])
+    driver.do("on_message", "c0", orders(5, released={"s0": 5}))
+    driver.wait(1)
+    assert driver.beat.broken
