@@ -51,6 +51,7 @@ class Wait(Struct, frozen=True):
     on: BlockedOn = "unknown"
     name: str = ""
     stack: tuple[str, ...] = ()  # innermost frame first
+    unwoken_s: float = 0.0  # since it last ran, if it waits for nothing that could explain that
 
 
 class Count(Struct, frozen=True, gc=False):
