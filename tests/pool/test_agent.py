@@ -8,13 +8,14 @@ import uvloop
 from msgspec.structs import replace
 
 from firstfault import records
-from firstfault.agent.core.contract import RunTest, StartRank, StopRank, StopTest
+from firstfault.agent.core.contract import Memory, RunTest, StartRank, StopRank, StopTest
 from firstfault.agent.shell.health import HealthCheck
 from firstfault.config.agent import AgentTable
+from firstfault.evidence.batch import seal
 from firstfault.job import diagnosis
 from firstfault.job.view import View
 from firstfault.wire.messages import Ask
-from tests.agent.driver import Driver, orders
+from tests.agent.driver import XID_79, Driver, orders
 from tests.pool.site import PoolSite
 
 SITE = diagnosis.Test("1-site", "site", diagnosis=1)
@@ -100,3 +101,17 @@ def test_a_site_that_only_observes_drains_nobody_before_its_first_job():
     site.ask(records.QueueDiagnosis(("spare0",)))
     site.wait(5)
     assert (site.state.begun, site.outcomes("spare0"), site.drained) == (0, ["failed"], [])
+
+
+@pytest.mark.parametrize("backlog", [[], [XID_79]])
+def test_a_fatal_line_that_its_agent_finds_after_a_release_gets_a_holder_tested(backlog):
+    site = PoolSite.training(pp=1)
+    site.choose(records.Release(("h1",)))
+    driver, slot = Driver(host="h1", memory=Memory(slot=1)), site.state.slot
+    driver.do("on_lines", backlog)
+    driver.do("on_message", "c0", orders(slot, released={"h1": slot}))
+    driver.wait(1)
+    for event in driver.events():
+        site._decider.on_batch(seal([event]), site._now())
+    site.wait(10)
+    assert site.outcomes("h1") == ["passed"] * len(backlog)
