@@ -11,6 +11,7 @@ from tests.pool.ledgers import diagnose, refill, to_be_drained
 from tests.pool.site import PoolSite
 from tests.pool.test_conductor import Pool
 from tests.pool.test_probation import HANG, back_after, either
+from tests.recovery.test_any_order import hardware_event
 from tests.recovery.test_planner import Cluster, verdict
 
 S = 10**9
@@ -155,3 +156,16 @@ def test_two_ambiguous_verdicts_that_share_a_sound_host_do_not_keep_it_out():
     cluster.fail(either("h3", "h5"))
     diagnose(cluster, h3="passed", h5="passed")
     assert cluster.state.host_state("h3") == "probation"
+
+
+@pytest.mark.parametrize("ahead_s", [-600, 600])
+def test_a_pass_voids_the_link_errors_that_were_posted_before_it_whatever_its_hosts_clock(ahead_s):
+    def posted():
+        event = hardware_event("h3", cluster.state.slot)
+        return replace(event, kind="nvlink_error", wall_ns=1000 * S)
+
+    cluster = Cluster()
+    before, passed = posted(), {"h3": records.Conclusion("passed", "")}
+    cluster.apply(records.Diagnose(("h3",)))
+    cluster.apply(records.Diagnosed(1, passed, links_to_ns={"h3": (1000 + ahead_s) * S}))
+    assert (cluster.state.is_void(before), cluster.state.is_void(posted())) == (True, False)

@@ -44,6 +44,7 @@ class Roster:
         self.motion = Motion()
         self.checkpoint_troubles: dict[str, str] = {}  # by host
         self.doubtful: set[str] = set()  # their ranks have lost a comparison, or cannot make one
+        self.stranded: set[str] = set()  # spares that the job is not known to reach
         self.failed_a_test: set[str] = set()  # by their own word, which the ledger may have too
         self._outages: dict[str, tuple[float, float]] = {}  # that ended lately: from when, to when
         self._leaving: set[str] = set()
@@ -176,7 +177,7 @@ class Roster:
         pool = (h for h in late if h in state.known and h not in state.aside)
         asks = tuple(host for host in pool if not (state.running and host in state.places))
         asked = (host for _, _, word in self._lately_said(now_s) for host in word.asks)
-        heard = (host for host in asked if host not in late)
+        heard = (host for host in asked if host not in late and host not in self.stranded)
         ready = (host for host in heard if self._is_ready(host, state, state.job, now_s))
         return Unheard(silent_s, asks, {host: self.beats[host].code for host in ready})
 
@@ -250,6 +251,10 @@ class Roster:
         missed = {h for h, for_s in self.unheard_s(now_s).items() if for_s > long_s}
         missed = set(filter(state.may_be_needed, missed))
         return missed - self.agreed_unheard_s(missed, now_s).keys() if missed else missed
+
+    def may_be_heard_elsewhere(self, host: str, now_s: float) -> bool:
+        """Whether it is unheard here, and not by a majority. What it last said may be outdated."""
+        return not (self.is_heard(host, now_s) or any(self._agreed({host: inf}, now_s)))
 
     def missed_by_all(self, state: Recorded, now_s: float) -> set[str]:
         """Those that are unheard here, and that nothing shows other coordinators to hear."""

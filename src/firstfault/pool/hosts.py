@@ -11,8 +11,9 @@ from collections.abc import Collection, Container, Iterable, Iterator
 from msgspec.structs import replace
 
 from firstfault import records
-from firstfault.attribution.verdict import Verdict
+from firstfault.attribution.verdict import Verdict, claim_of
 from firstfault.evidence.events import Event
+from firstfault.incident import Incident
 from firstfault.job.diagnosis import TestResult
 from firstfault.job.spec import Job
 from firstfault.pool.diagnoses import Diagnoses, Diagnosis, Wanted
@@ -40,6 +41,8 @@ class Hosts:
         self.untried: set[str] = set()  # that have returned to the pool, and run no ranks since
         self.halted: dict[str, int] = {}  # holder -> the incident whose plan waits for its tests
         self._wishes: dict[str, Wanted] = {}  # for the tests that no reason makes a host wait for
+        self._echoes_to_ns: dict[str, int] = {}  # the part of `echoed` that dead GPUs explain
+        self._links_passed: dict[str, int] = {}  # host -> the entry in which they last did
         self._index = 0  # of the entry that is being applied
 
     def state_of(self, host: str, *, has_place: bool, has_trained: bool) -> HostState:
@@ -65,9 +68,12 @@ class Hosts:
     def is_void(self, record: Event) -> bool:
         """Whether a fatal record is from before a release, or is a link's and is dealt with."""
         host = record.host
-        is_dealt_with = record.is_link_record and (
-            record.wall_ns <= self.echoed.get(host, -1) or self._awaits_a_test_of_its_links(host)
-        )
+        if record.snapshot:
+            is_old = record.wall_ns <= self.echoed.get(host, -1)
+        else:  # it was posted, so its stamp is not by the host's clock
+            is_old = record.wall_ns <= self._echoes_to_ns.get(host, -1)
+            is_old |= record.slot <= self._links_passed.get(host, -1)
+        is_dealt_with = record.is_link_record and (is_old or self._awaits_a_test_of_its_links(host))
         return is_dealt_with or record.slot < self.released.get(host, 0)
 
     def unrecorded_failure(
@@ -152,6 +158,15 @@ class Hosts:
                 why = self.standings.strikes[host][-1].text
                 self._wishes.setdefault(host, Wanted(why, closing.incident, slot=self._index))
 
+    def keep_faults(self, incident: Incident, wall_ns: int) -> None:
+        """Its job has ended, and no record has acted on it. A fatal record still bars its host."""
+        for finding in incident.verdict.findings:
+            is_a_record = (finding.trouble, claim_of(finding)) == ("broken", "fault")
+            for host in finding.hosts if is_a_record else ():
+                is_released = self.released.get(host, 0) > incident.slot
+                if not (is_released or self.standings.has(host, "record")):
+                    self.standings.add(host, Reason("record", finding.summary, wall_ns))
+
     def suspect(self, record: records.Suspect, verdict: Verdict, wall_ns: int) -> None:
         closing = Closing(record.incident, "confirmed", "", record.aside)
         self.standings.close(closing, verdict, wall_ns, self._index)
@@ -215,6 +230,7 @@ class Hosts:
     def _conclude(self, record: records.Diagnosed, wall_ns: int) -> None:
         self.paths.update(dict.fromkeys(record.paths, wall_ns))
         self.echoed.update(record.links_to_ns)
+        self._links_passed.update(dict.fromkeys(record.links_to_ns, self._index))
         for host, found in record.conclusions.items():
             diagnosis, fences = self.diagnoses.conclude(host, record, wall_ns), self._fences(host)
             wanted = diagnosis.wanted[host]
@@ -243,6 +259,7 @@ class Hosts:
             self.standings.add(host, Reason("record", why.reason, wall_ns, None, why))
         for host, text in record.noted.items():
             self.standings.add(host, Reason("noted", text, wall_ns))
-        self.echoed.update(dict.fromkeys(record.echoes, record.echoes_to_ns))
+        for stamps in (self.echoed, self._echoes_to_ns):
+            stamps.update(dict.fromkeys(record.echoes, record.echoes_to_ns))
         for host, text in record.observed.items():
             self.standings.add(host, Reason("record", text, wall_ns))

@@ -2,7 +2,7 @@
 
 Such a host is set aside at once, and keeps its ranks until then, or for the job's time-out, but
 only while the job moves. No later eviction may leave too few hosts for it. If a fault does,
-it waits for spares.
+it waits for spares. Before it does roll the job back, a replica that sits out is asked to save.
 
 A holder leaves in the same way if it has failed a test, or may have a new fatal record.
 """
@@ -12,8 +12,9 @@ from math import inf
 from firstfault.observe.roster import Roster
 from firstfault.observe.supply import Supply
 from firstfault.pool.standing import Kind
-from firstfault.records import Plan
+from firstfault.records import Plan, Rescue
 from firstfault.recovery.planner import Planner
+from firstfault.recovery.rescue import Rescues
 from firstfault.recovery.retries import Hold
 from firstfault.recovery.state import JobState
 
@@ -24,13 +25,23 @@ _MUST_LEAVE: tuple[Kind, ...] = ("eviction", "diagnosis", "doubt")
 def is_worth_a_wait(
     state: JobState, roster: Roster, plan: Plan | Hold | None, hosts: list[str], now_s: float
 ) -> bool:
-    if now_s - roster.motion.moving_at_s > STOPPED_S and not roster.is_deaf(now_s):
+    if now_s - roster.motion.moving_at_s > STOPPED_S and not _may_move_unseen(state, roster, now_s):
         return False
     if not isinstance(plan, Plan) or plan.scope != "full" or not state.has_trained:
         return False
     going = state.topology.closure(state.replicas_on(hosts))
     staying = set(range(state.job.dp)) - going - set(state.view.parked)
     return state.job.elastic and len(staying) >= state.job.min_replicas
+
+
+def may_need_a_save(state: JobState, plan: Plan | Hold | None) -> bool:
+    """Whether the plan would roll back past a replica that sits out."""
+    return isinstance(plan, Plan) and plan.scope == "full" and bool(state.replicas.sitting)
+
+
+def _may_move_unseen(state: JobState, roster: Roster, now_s: float) -> bool:
+    missed = state.replicas_on(roster.missed_only_here(state, now_s))
+    return roster.is_deaf(now_s) or any(map(state.view.trains, missed))
 
 
 def waiting_hosts(state: JobState) -> list[str]:
@@ -42,17 +53,22 @@ class WaitingEvictions:
     def __init__(self, state: JobState, roster: Roster) -> None:
         self._state, self._roster = state, roster
         self._since_s = inf
+        self._rescues = Rescues(state, roster)
 
     def hosts(self) -> list[str]:
         hosts = waiting_hosts(self._state)
         self._since_s = self._since_s if hosts else inf
         return hosts
 
-    def plan(self, hosts: list[str], supply: Supply, now_s: float) -> Plan | Hold | None:
+    def plan(self, hosts: list[str], supply: Supply, now_s: float) -> Plan | Rescue | Hold | None:
         state, self._since_s = self._state, min(self._since_s, now_s)
         plan = Planner(state, supply, {}).for_eviction(hosts, state.aside[hosts[0]].reason)
         timing = state.job.timing
         is_patient = now_s - self._since_s < timing.collective_timeout_s + timing.resync_s
         if is_patient and is_worth_a_wait(state, self._roster, plan, hosts, now_s):
             return Hold("other replicas have yet to get the state")
+        held = [incident.verdict for incident in state.held()]
+        if isinstance(plan, Plan) and (save := self._rescues.wanted(held, plan, supply, now_s)):
+            is_asked = state.view.rescuer == save.replica
+            return Hold(f"replica {save.replica} is saving its state first") if is_asked else save
         return plan

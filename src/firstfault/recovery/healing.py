@@ -112,7 +112,8 @@ class StalledHealing:
         if healing_s < deadline_s or state.replicas[replica].healing_retries >= MAX_HEALING_RETRIES:
             return []
         late = self._movable(h for h, phase in self._phases(replica).items() if phase != "ready")
-        lost = [host for host in late if self._roster.silent_s(host, now_s) >= deadline_s]
+        unheard_s = self._roster.agreed_unheard_s(late, now_s)
+        lost = [host for host in late if unheard_s.get(host, 0.0) >= deadline_s]
         return lost or (late if healing_s >= SLOW_HEALING * deadline_s else [])
 
     def _never_started(self, replica: int, now_s: float) -> list[str]:

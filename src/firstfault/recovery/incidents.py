@@ -18,7 +18,7 @@ from firstfault.observe.supply import Supply
 from firstfault.records import Closing, Plan, Record
 from firstfault.recovery.closings import narrowed
 from firstfault.recovery.holds import Holds, end_that_is_out
-from firstfault.recovery.planner import Planner
+from firstfault.recovery.planner import Planner, leaves_survivors
 from firstfault.recovery.rescue import Rescues
 from firstfault.recovery.retries import Hold
 from firstfault.recovery.sanctions import has_record, is_away
@@ -26,6 +26,7 @@ from firstfault.recovery.state import JobState
 from firstfault.recovery.supplies import Supplies
 
 MAX_PRECEDENTS = 64  # recent incidents that are searched for the same failure
+LAST_SAVE_NS = 600 * 10**9
 _EARLY = "it may yet resume, so no plan comes before the stall limit"
 _PAUSED = Hold("plans are paused", "run `firstfault resume`")
 
@@ -191,8 +192,23 @@ class Incidents:
         plan = _PAUSED if state.paused else agenda.plan
         if isinstance(plan, Plan):
             return records.Replan(plan)
+        if state.view.stopping and isinstance(agenda.plan, Hold) and self._bars_a_vote(agenda):
+            return records.End("stopped", agenda.supply.checkpoint)
         self.waiting_for, self.blocked = plan.reason, plan
         return None if state.paused else Planner(state, agenda.supply, agenda.due).suspects_needed()
+
+    def _bars_a_vote(self, agenda: _Agenda) -> bool:
+        """Whether no rank can stop and save, since a replica that is lost cannot sit out.
+
+        If it was lost only after the stop, the vote may have passed, and a save be under way.
+        """
+        state, supply = self._state, agenda.supply
+        stuck = (state.replicas_of(each) for n, each in agenda.due.items() if n in supply.timed_out)
+        lost = set(filter(state.view.trains, set(supply.dead).union(*stuck)))
+        if not lost or (state.job.policy.sit_out and leaves_survivors(state, lost)):
+            return False
+        first = state.held()[0]
+        return first.slot < state.stop_asked or supply.wall_ns - first.wall_ns > LAST_SAVE_NS
 
     def _rescue(self, agenda: _Agenda, now: Now, *new: Verdict) -> records.Rescue | None:
         held = (each for each in self._state.held() if agenda.waits.get(each.number) != _EARLY)

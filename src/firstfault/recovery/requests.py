@@ -7,9 +7,10 @@ from msgspec.structs import replace
 
 from firstfault import records
 from firstfault.job.hostlist import MAX_HOSTS, brief
+from firstfault.job.view import Checkpoint
 from firstfault.observe.roster import Roster
 from firstfault.records import Record, Request
-from firstfault.recovery.evictions import is_worth_a_wait, waiting_hosts
+from firstfault.recovery.evictions import is_worth_a_wait, may_need_a_save, waiting_hosts
 from firstfault.recovery.planner import Planner
 from firstfault.recovery.retries import Hold
 from firstfault.recovery.state import JobState
@@ -36,7 +37,7 @@ def resolve(
             if state.running:
                 raise Refused("a job is running; run `firstfault stop` first")
             _require_command(request, roster, now_s)
-            begin = _unless_held(upkeep.begin(request.job, request.restore, now_s))
+            begin = _unless_held(upkeep.begin(request.job, _inherited(request, state), now_s))
             return replace(begin, fresh=request.fresh, command=request.command)
         case records.AddSpares():
             _require_job(state, running=False)
@@ -45,7 +46,7 @@ def resolve(
                 raise Refused(f"that would pass the limit of {MAX_HOSTS:,} spares")
         case records.RemoveSpares():
             _refuse("the job does not know", (h for h in request.hosts if h not in state.known))
-            placed = (host for host in request.hosts if host in state.places)
+            placed = (host for host in request.hosts if state.running and host in state.places)
             _refuse("first evict", (host for host in placed if not _holds_in_name(host, state)))
         case records.Release():
             named = {host for incident in state.held() for host in incident.verdict.hosts}
@@ -77,7 +78,8 @@ def resolve(
             plan = _acting(state, planner, not state.paused).for_eviction(request.hosts, reason)
             _keep_room_for(waiting_hosts(state), request.hosts, planner)
             holders = [host for host in request.hosts if host in state.places]
-            if not holders or is_worth_a_wait(state, roster, plan, holders, now_s):
+            waits = may_need_a_save(state, plan) and not state.paused
+            if waits or not holders or is_worth_a_wait(state, roster, plan, holders, now_s):
                 plan = None
             return records.Evict(request.hosts, reason, _unless_held(plan))
         case records.FullRestart():
@@ -86,10 +88,15 @@ def resolve(
     return request
 
 
+def _inherited(request: records.Begin, state: JobState) -> Checkpoint | None:
+    """An unchanged script loads its own checkpoints, so it has none from another kind of job."""
+    is_a_rerun = not state.job.elastic and state.job.name == request.job.name
+    return request.restore if request.job.elastic or is_a_rerun else None
+
+
 def _holds_in_name(host: str, state: JobState) -> bool:
     """An eviction makes no plan for a parked replica, so its host keeps a place with no ranks."""
-    is_parked = state.running and state.replicas_on([host]) <= set(state.view.parked)
-    return is_parked and state.standings.has(host, "eviction")
+    return not state.runs_ranks(host) and state.standings.has(host, "eviction")
 
 
 def _keep_room_for(

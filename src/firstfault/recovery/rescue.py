@@ -32,6 +32,7 @@ class Rescues:
         named = state.replicas_on(host for verdict in verdicts for host in verdict.hosts)
         lost, checkpoint = state.topology.closure(named.union(supply.dead)), supply.checkpoint
         rolls_back = isinstance(plan, records.Plan) and plan.scope == "full"
+        rolls_back |= isinstance(plan, Hold) and state.view.stopping  # the job is about to end
         if not (rolls_back or lost.issuperset(state.replicas.holders)):
             return None
         held = (
@@ -53,15 +54,20 @@ class Rescues:
         """0 unless all its ranks have applied one step, and have not stopped in the next.
 
         A host that only others hear is taken to hold it. If it does not, they will make the plan.
+        Once the replica has been asked, so is any that is unheard, since a save needs no agent.
         """
         state, roster = self._state, self._roster
-        steps, elsewhere = set(), roster.missed_only_here(state, now_s)
+        is_asked = state.view.rescuer == replica
+        steps = set()
         for place in state.topology.places_of(replica):
             host = state.view.holder(state.job, place)
-            if host in elsewhere:
+            if roster.is_heard(host, now_s):
+                duty = roster.duty(host, replica, state)
+            elif is_asked or roster.may_be_heard_elsewhere(host, now_s):
                 continue
-            duty = roster.duty(host, replica, state)
-            if not duty or not roster.is_heard(host, now_s):
+            else:
+                duty = roster.overheard_duty(host, replica, state, now_s)
+            if not duty:
                 return 0
             can_save = duty.phase == "ready" or all(late.doing == "across" for late in duty.late)
             can_save &= duty.phase in ("loading", "ready")
@@ -69,4 +75,5 @@ class Rescues:
             runs = duty.phase in ("loading", "training")
             runs &= all(late.doing != "suspended" for late in duty.late)
             steps.add(duty.step if can_save or (runs and duty.between_steps) else 0)
-        return 0 if len(steps) > 1 else max(steps, default=roster.step)
+        assumed = state.rescue_step if is_asked else roster.step
+        return 0 if len(steps) > 1 else max(steps, default=assumed)

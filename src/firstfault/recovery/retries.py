@@ -62,7 +62,8 @@ class RestartCap:
     def follows_progress(self) -> bool:
         """For a script whose checkpoints are not seen: it ran, and then met some other fault."""
         state = self._state
-        if state.job.elastic or self._checkpoint or not state.has_trained:
+        has_saved = self._checkpoint and self._checkpoint.lineage >= state.view.first_epoch
+        if state.job.elastic or has_saved or not state.has_trained:
             return False
         if self._trigger == "failure" and not self._verdicts:
             return False  # nothing shows that it is not the same fault again

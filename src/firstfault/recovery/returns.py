@@ -54,7 +54,7 @@ def reached(state: JobState, roster: Roster, hosts: Sequence[str], now_s: float)
 
 def next_record(state: JobState, roster: Roster, now: Now) -> Record | None:
     for host in state.aside:
-        if (beat := roster.beats.get(host)) and beat.broken:
+        if roster.is_heard(host, now.mono_s) and roster.beats[host].broken:
             why = f"{host} has a fatal record, or failed its health check"
             if closing := confirmation(state, host, why):
                 return records.Close((closing,))

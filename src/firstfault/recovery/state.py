@@ -42,6 +42,7 @@ class JobState(Identity):
         self.ended = ""  # why, once it has
         self.failure = ""  # in words, if it ended as failed
         self.paused = False
+        self.stop_asked = 0  # `slot` at the latest `stop`
         self.views = [View()]  # since the last regroup, oldest first
         self.places: dict[str, int] = {}  # holder -> place
         self.hosts = Hosts()
@@ -52,6 +53,7 @@ class JobState(Identity):
         self.resumed_in_view = -1  # the view at the latest `resume`
         self.checkpoint: Checkpoint | None = None  # it never goes back within a job
         self.checkpoint_folder = 0
+        self.rescue_step = 0  # that the view's rescuer was asked to save
         self.writers: dict[str, int] = {}  # host -> `slot` when its replica first was the lowest
         self.full_restarts = 0  # in a row, with no progress between
         self.restarts = 0  # full ones of this job, in all
@@ -115,7 +117,9 @@ class JobState(Identity):
     @property
     def is_rescuing(self) -> bool:
         """Whether a plan may be waiting for a replica that sits out to save its state."""
-        return self.view.rescuer is not None and bool(self.held())
+        return self.view.rescuer is not None and (
+            bool(self.held()) or any(map(self.runs_ranks, self.aside))
+        )
 
     def is_progress(self, checkpoint: Checkpoint | None) -> bool:
         """Saving the same step again is none. A script that gives no steps saves at step 0."""
@@ -210,6 +214,7 @@ class JobState(Identity):
             case records.Regroup():
                 self._next_view(True)
             case records.Rescue():
+                self.rescue_step = record.step
                 self._next_view(False, rescuer=record.replica)
             case records.Admit():
                 self.replicas.admit(record.replicas, view)
@@ -241,6 +246,7 @@ class JobState(Identity):
                 self.resumed, self.resumed_in_view = self.slot, view.number
                 self.replicas.resume()
             case records.Stop():
+                self.stop_asked = self.slot
                 self._next_view(False, stopping=True)
             case records.End():
                 self.running, self.ended, self.failure = False, record.reason, record.failure
@@ -254,6 +260,7 @@ class JobState(Identity):
         if isinstance(record, records.Begin | records.End):
             for incident in self.casebook.cut_short(self.begun):
                 self._close(Closing(incident.number, "ended", ENDED_FIRST), entry.wall_ns)
+                self.hosts.keep_faults(incident, entry.wall_ns)
         if self.hosts.halted:
             self._halt(is_new_view=self.view is not view)
         if self.view.lineage != view.lineage:
@@ -271,12 +278,12 @@ class JobState(Identity):
         """The lost records used slots, epochs and lineages, which agents and folders remember.
 
         Under a new identity none of those can be taken for this ledger's. Each lost record opened
-        at most one epoch, and the checkpoint folder knows better what the latest checkpoint is.
+        at most one epoch. The next job resumes from whatever is latest in the folder. It is told
+        of this ledger's last checkpoint all the same, so as to notice a folder that is not mounted.
         """
         self._renew(entry.wall_ns)
         epoch = self.view.epoch + min(entry.lost, MAX_SKIPPED_EPOCHS)
         self.views = [replace(self.view, epoch=epoch)]
-        self.checkpoint, self.checkpoint_folder = None, 0
 
     def _halt(self, is_new_view: bool) -> None:
         """A holder runs no ranks for as long as the plan that waits for its tests is held."""

@@ -24,23 +24,22 @@ SPARES_EACH = 64  # a witness has room for as many again of others' handshakes
 class StrandedSpares:
     def __init__(self, state: JobState, roster: Roster) -> None:
         self._state, self._roster = state, roster
-        self._hosts: set[str] = set()
         self._asked_at_s = -inf
         self._known_by_s: dict[str, float] | None = None  # by spare, while a job runs
 
     def __contains__(self, host: str) -> bool:
-        return host in self._hosts
+        return host in self._roster.stranded
 
     def words(self) -> str:
-        unreached = hostlist.brief(sorted(self._hosts))
-        return f", as the job's hosts do not reach {unreached}" if self._hosts else ""
+        unreached = hostlist.brief(sorted(self._roster.stranded))
+        return f", as the job's hosts do not reach {unreached}" if self._roster.stranded else ""
 
     def look(self, doubted: Collection[str], now_s: float) -> list[Send]:
         """A host that is `doubted` is no witness."""
         state, roster = self._state, self._roster
         spares = [host for host in state.pool() if host in roster.beats] if state.running else []
         if not spares:
-            self._hosts, self._known_by_s = set(), {} if state.running else None
+            self._roster.stranded, self._known_by_s = set(), {} if state.running else None
             return []
         heard, they_train = witnesses(state, roster, now_s)
         sound = [host for host in heard if they_train and host not in doubted]
@@ -50,7 +49,7 @@ class StrandedSpares:
         beats = [roster.beats[host] for host in sound]
         missed = Counter(host for beat in beats for host in beat.unanswered)
         answered = Counter(host for beat in beats for host in beat.kernels_up)
-        self._hosts = {
+        self._roster.stranded = {
             host
             for host in spares
             if missed[host] > answered[host] or (now_s < known_by_s[host] and not answered[host])

@@ -14,16 +14,17 @@ from firstfault.recovery.stranded import StrandedSpares
 from firstfault.recovery.writers import ended_below
 
 
-def is_unfit(host: str, job: Job, state: JobState, roster: Roster) -> bool:
+def is_unfit(host: str, job: Job, state: JobState, roster: Roster, now_s: float) -> bool:
     """Whether its own word is that no rank should start there: in any place, old or new."""
-    if (beat := roster.beats.get(host)) is None:
+    if (beat := roster.beats.get(host)) is None or roster.may_be_heard_elsewhere(host, now_s):
         return False
     is_news = beat.slot >= state.released.get(host, 0)
     # A noted record lets a host keep its place, for as long as no spare can take it.
     is_noted = beat.duties and host in state.standings.noted
     is_idle = all(duty.phase in ENDED for duty in beat.duties)
     is_broken = beat.broken and is_news and not is_noted
-    return is_idle and (is_broken or beat.leaving or not state.is_fit(host, beat, job))
+    is_leaving = beat.leaving and roster.is_heard(host, now_s)  # or else another launcher may come
+    return is_idle and (is_broken or is_leaving or not state.is_fit(host, beat, job))
 
 
 def being_checked(state: JobState, roster: Roster, now_s: float) -> list[str]:
@@ -33,7 +34,7 @@ def being_checked(state: JobState, roster: Roster, now_s: float) -> list[str]:
         for host in sorted(roster.idle.intersection(state.places))
         if (beat := roster.beats[host]).begun == state.begun and not beat.healthy
         if any(map(state.view.trains, state.replicas_on([host])))
-        if roster.is_heard(host, now_s) and not is_unfit(host, state.job, state, roster)
+        if roster.is_heard(host, now_s) and not is_unfit(host, state.job, state, roster, now_s)
     ]
 
 
@@ -80,7 +81,7 @@ class Supplies:
             checkpoint,
             lost_together=roster.lost_together(now_s),
             wall_ns=now.wall_ns,
-            unfit={host for host in resting if is_unfit(host, state.job, state, roster)},
+            unfit={host for host in resting if is_unfit(host, state.job, state, roster, now_s)},
             unready={host for host in resting if not roster.beats[host].healthy},
             dead=set(self._parts_that_are("down", "terminated")),
             finished=self.finished(),

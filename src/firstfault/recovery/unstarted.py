@@ -27,7 +27,10 @@ class Unstarted:
         return [
             host
             for host in state.places
-            if (unheard_s.get(host, 0.0) >= limit_s or is_unfit(host, state.job, state, roster))
+            if (
+                unheard_s.get(host, 0.0) >= limit_s
+                or is_unfit(host, state.job, state, roster, now_s)
+            )
             and self._owes_ranks(host)
         ]
 

@@ -85,7 +85,7 @@ class Upkeep:
             self.waiting_for = f"the job has {state.ended}; run `firstfault start` for another"
             return None
         if state.is_rescuing:  # no replica is left to join
-            return self._checkpoint(now_s)
+            return self._checkpoint(now_s) or self._evict(now)
         if not state.has_trained and (checked := being_checked(state, self._roster, now_s)):
             self.waiting_for = f"the health check is still running on {hostlist.brief(checked)}"
         kept_out = self._apart().union(suspected) if state.view.healing else suspected
@@ -104,7 +104,7 @@ class Upkeep:
         self, job: Job, restore: Checkpoint | None, now_s: float, missing: Collection[str] = ()
     ) -> records.Begin | Hold:
         state, roster = self._state, self._roster
-        barred = {host for host in job.hosts if is_unfit(host, job, state, roster)}
+        barred = {host for host in job.hosts if is_unfit(host, job, state, roster, now_s)}
         barred.update(state.standings.unplaceable, state.removed, missing)
         spares = [host for host in job.spares if roster.is_ready_spare(host, state, job, now_s)]
         fit = [host for host in (*job.hosts, *spares) if host not in barred]
@@ -227,7 +227,8 @@ class Upkeep:
         plan = self._evictions.plan(hosts, self._supplies.at(now), now.mono_s)
         if isinstance(plan, Hold):
             self.waiting_for = f"{hostlist.brief(hosts)} must leave the job, but {plan}"
-        return records.Replan(plan) if isinstance(plan, records.Plan) else None
+            return None
+        return records.Replan(plan) if isinstance(plan, records.Plan) else plan
 
     def _replan(self, suspected: Collection[str], now: Now) -> Record | None:
         state, view = self._state, self._state.view

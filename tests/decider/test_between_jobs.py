@@ -1,0 +1,61 @@
+"""What one job's end leaves to the next."""
+
+import pytest
+from msgspec.structs import replace
+
+from firstfault import records
+from firstfault.job.view import Checkpoint
+from tests.decider.site import Site
+from tests.recovery.test_planner import Cluster, verdict
+
+
+def test_a_stop_ends_a_job_that_is_held_and_can_reach_no_vote():
+    site = Site.training(spares=0)
+    site.stop()
+    site.start(min_replicas=3)
+    site.load(0, 1, 2)
+    site.break_gpu("h2")
+    site.ask(records.StopJob())
+    assert (site.state.ended, list(site.state.aside)) == ("stopped", ["h2"])
+
+
+def test_a_host_of_a_job_that_has_ended_can_be_removed():
+    site = Site.training()
+    site.stop()
+    site.ask(records.RemoveSpares(("h1",)))
+    site.start()
+    assert site.state.view.moved == {1: "spare0"}
+
+
+@pytest.mark.parametrize("is_released", [False, True])
+def test_a_fault_that_was_only_observed_outlasts_its_events(is_released):
+    site = Site.training(observe_only=True)
+    site.choose(records.Ruling(verdict("h1"), b"", held="observe-only mode"))
+    if is_released:
+        site.ask(records.Release(("h1",)))
+    site.stop()
+    site.start(policy=replace(site.job.policy, observe_only=False))
+    assert ("h1" in site.state.places) == is_released
+
+
+def test_an_unchanged_script_is_not_given_an_elastic_jobs_checkpoint():
+    site = Site.training()
+    site.stop()
+    site.ask(records.Begin(replace(site.job, elastic=False), Checkpoint(0, 26)))
+    assert site.state.checkpoint is None
+
+
+def test_an_earlier_jobs_checkpoint_does_not_make_unrelated_faults_repeats():
+    cluster = Cluster(spares=8, elastic=False)
+    cluster.apply(records.Begin(cluster.job, Checkpoint(0, 26)))
+    for host in ("h0", "h1", "h2", "h3", "h4"):
+        cluster.apply(records.Healed((0, 1, 2, 3)))
+        assert isinstance(cluster.fail(verdict(host), checkpoint=Checkpoint(0, 26)), records.Plan)
+
+
+def test_a_restored_ledger_still_knows_that_the_folder_held_a_checkpoint():
+    cluster = Cluster()
+    cluster.apply(records.Checkpointed(Checkpoint(0, 26), folder=7))
+    cluster.apply(records.End("failed"), lost=5)
+    cluster.apply(records.Begin(cluster.job, cluster.state.checkpoint))
+    assert (cluster.state.view.restore, cluster.state.view.last_folder) == (Checkpoint(0, 26), 7)
