@@ -19,7 +19,14 @@ from pathlib import Path
 import msgspec
 import torch
 
-from tests.loops.recipe import Recipe, draw, draw_at_an_end, draw_with_breaks, draw_with_rounds
+from tests.loops.recipe import (
+    Recipe,
+    draw,
+    draw_at_an_end,
+    draw_with_breaks,
+    draw_with_orders,
+    draw_with_rounds,
+)
 from tests.loops.replay import Wrong
 from tests.loops.trial import Trial
 
@@ -55,9 +62,11 @@ def main():
     parser.add_argument("--at-ends", action="store_true", help="put all faults at an epoch's end")
     parser.add_argument("--breaks", action="store_true", help="end each epoch early")
     parser.add_argument("--rounds", action="store_true", help="streams, plain calls and exports")
+    parser.add_argument("--orders", action="store_true", help="odd loaders, schedulers and totals")
     options = parser.parse_args()
     make = draw_with_breaks if options.breaks else draw_at_an_end if options.at_ends else draw
     make = draw_with_rounds if options.rounds else make
+    make = draw_with_orders if options.orders else make
     if options.recipe:
         recipes = [msgspec.json.decode(options.recipe.read_bytes(), type=Recipe)]
     elif ":" in options.seeds:

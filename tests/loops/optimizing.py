@@ -57,6 +57,20 @@ class OwnSchedule:
         self.calls = state["calls"]
 
 
+class WithSlots:
+    __slots__ = "calls", "optimizer"
+    __init__, step = OwnSchedule.__init__, OwnSchedule.step
+
+
+class WithRates:
+    def __init__(self, optimizer):
+        self.param_groups, self.rates = optimizer.param_groups, [RATE]
+
+    def step(self, _):
+        self.rates[0] *= 0.95
+        set_rate(self, self.rates[0])
+
+
 def set_rate(optimizer, rate):
     for group in optimizer.param_groups:
         group["lr"] = torch.tensor(rate) if torch.is_tensor(group["lr"]) else rate
@@ -85,6 +99,10 @@ def schedule(recipe, optimizer):
             return lr_scheduler.ReduceLROnPlateau(optimizer, patience=1, threshold=0.05)
         case "own class":
             return OwnSchedule(optimizer)
+        case "slots":
+            return WithSlots(optimizer)
+        case "rates":
+            return WithRates(optimizer)
     return None
 
 

@@ -6,8 +6,9 @@ can run both in one thread.
 """
 
 import math
+import random
 from collections.abc import Iterator
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from itertools import count
 from types import SimpleNamespace
 from typing import NamedTuple
@@ -18,6 +19,7 @@ from torchdata.stateful_dataloader import StatefulDataLoader
 
 from tests.loops import optimizing
 from tests.loops.layers import WIDTH, WORDS, Model
+from tests.loops.recipe import UNTRACKED_SCHEDULES
 
 ROWS = 6  # of a micro-batch
 DATASET_ROWS = 60
@@ -87,7 +89,44 @@ def _passes(loader):
         yield from loader
 
 
+class Ordered(torch.utils.data.IterableDataset):
+    """It seeds whatever it draws from, so a plain loop reads what a stream must."""
+
+    def __init__(self, order, replica):
+        self.order, self.seeds = order, list(range(10_000 * replica, 10_000 * replica + 11))
+        self.rng, self.passes, self.epoch = random.Random(replica), 0, 0
+
+    def set_epoch(self, epoch):
+        self.epoch = epoch
+
+    def __iter__(self):
+        self.passes += 1
+        random.seed(self.passes if self.order == "counter" else self.epoch)
+        seeds = self.seeds if self.order == "in place" else list(self.seeds)
+        if self.order == "buffer":
+            return (seeds.pop(random.randrange(min(4, len(seeds)))) for _ in self.seeds)
+        (self.rng if self.order == "own generator" else random).shuffle(seeds)
+        return iter(seeds)
+
+    def loader(self):
+        if self.order in ("sampler", "corrupt"):
+            return StatefulDataLoader(range(10**6), sampler=self, collate_fn=self._decoded)
+        return StatefulDataLoader(self)
+
+    def plain_passes(self):
+        for self.epoch in count():
+            yield from [seed for seed in self if self.order != "corrupt" or seed % 10 != 3]
+
+    def _decoded(self, seeds):
+        if self.order == "corrupt" and seeds[0] % 10 == 3:
+            raise EOFError
+        return seeds[0]
+
+
 def own_source(recipe, replica, job=None):
+    if recipe.order:
+        data = Ordered(recipe.order, replica)
+        return job.stream(data.loader(), data.set_epoch) if job else data.plain_passes()
     if recipe.data == "own stream" and job:
         loader = shuffled_loader(replica, recipe.workers)
         return job.stream(loader, on_pass=loader.sampler.set_epoch)
@@ -112,8 +151,9 @@ def open_file(source, replica, epoch):
 def draw_from(source):
     if isinstance(source, Loader | Stream):
         return source.draw()
-    if isinstance(source, Iterator):
-        return int(next(source))
+    while isinstance(source, Iterator):
+        with suppress(EOFError):
+            return int(next(source))
     return int(torch.randint(10**6, (), generator=source))
 
 
@@ -144,7 +184,8 @@ class Parts:
             self.optimizers[-1].register_step_post_hook(lambda *_: self._update_average())
 
     def tracked(self):
-        others = self.schedule, self.average, self.scaler, self.counts
+        schedule = None if self.recipe.schedule in UNTRACKED_SCHEDULES else self.schedule
+        others = schedule, self.average, self.scaler, self.counts
         return [self.model, *self.optimizers, *(each for each in others if each is not None)]
 
     # In the order of a loop
@@ -201,7 +242,7 @@ class Parts:
         else:
             for optimizer in self.optimizers:
                 optimizer.step()
-        if self.recipe.schedule == "own class":
+        if self.recipe.schedule in ("own class", *UNTRACKED_SCHEDULES):
             self.schedule.step(number)
         elif self.schedule and self.recipe.schedule not in ("plateau", "by epoch"):
             self.schedule.step()

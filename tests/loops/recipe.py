@@ -18,6 +18,8 @@ OPTIMIZERS = (
 )  # fmt: skip
 SCHEDULES = ("", "step", "cosine", "one cycle", "lambda", "warm-up", "restarts")
 MANUAL_SCHEDULES = ("plateau", "by hand", "own class", "by epoch")
+ORDERS = "sampler", "buffer", "in place", "own generator", "counter", "corrupt"
+UNTRACKED_SCHEDULES = "slots", "rates"
 PLACES = (
     "before forward", "before reduce", "after reduce", "after block", "between epochs",
     "in a copy",  # as firstfault takes the state: to save it, compare it, or send it to a joiner
@@ -75,6 +77,9 @@ class Recipe(Struct, frozen=True, kw_only=True, omit_defaults=True):
         "batch"  # or "sampler", "own loader", "own iterator", "own generator" or "own stream"
     )
     workers: int = 0  # of the loader under an "own stream"
+    order: str = ""  # one of `ORDERS`, in place of that loader's DistributedSampler
+    totals: str = ""  # "added" up in a variable, or "counted" from `job.step`
+    prints_mean: bool = False  # of each epoch's losses
     reads_in_block: bool = True  # or just before it, if it is not own state that it reads
     wraps_steps: bool = False  # in a generator, as a progress bar does
     epochs: int = 1
@@ -230,6 +235,21 @@ def draw_with_rounds(seed):
         recipe, rounds_by=rng.choice(("range", "own names", "dicts")), data=data,
         opens_files=data != "own stream" and rng.random() < 0.5, workers=rng.choice((0, 0, 1)),
         faults=tuple(faults), plain_calls=plain_calls, stops=recipe.stops or plain_calls,
+    )  # fmt: skip
+
+
+def draw_with_orders(seed):
+    """Loaders that shuffle in their own ways, untracked schedulers, and totals that are counted."""
+    rng, recipe = random.Random(f"with orders {seed}"), draw(seed)
+    recipe = draw_at_an_end(seed) if rng.random() < 0.3 else recipe
+    faults = tuple(fault._replace(replicas_after=recipe.replicas) for fault in recipe.faults)
+    is_rerun = any(fault.kind in ("stop", "power loss") for fault in faults)
+    schedules = (recipe.schedule, *UNTRACKED_SCHEDULES * recipe.manual)
+    return replace(
+        recipe, data="own stream", order=rng.choice(ORDERS), faults=faults, skips_by="phases",
+        epochs=max(recipe.epochs, 2), schedule=rng.choice(schedules),
+        totals=rng.choice(("", "counted", "" if is_rerun else "added")),
+        prints_mean=not is_rerun and rng.random() < 0.5,
     )  # fmt: skip
 
 

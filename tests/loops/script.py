@@ -49,7 +49,7 @@ class Loop:
         self.sampler = job.sampler(DATASET_ROWS, ROWS) if recipe.data == "sampler" else None
         self.journal = Journal(folder, job.replica, self.shard)
         self.members, self.number, self.is_looking = range(self.replicas), -1, False
-        self.has_left = False
+        self.has_left, self.total = False, 0
         self.opened = firstfault.torch.Counts(epoch=None)
         own = [self.source, *[self.opened] * recipe.opens_files] if self.source is not None else []
         job.track(*self.parts.tracked(), own=own)
@@ -77,9 +77,14 @@ class Loop:
             return True
         parts.begin_epoch(epoch)
         train = self.call_until if recipe.plain_calls else self.train_until
-        self.end_of_epoch = end
-        if not train(end) or parts.is_done(job.step):
+        self.end_of_epoch, self.committed = end, 0
+        length = end - recipe.epoch_end(epoch - 1)
+        self.total += length
+        total = {"": end, "added": self.total, "counted": job.step + length}[recipe.totals]
+        if not train(total) or parts.is_done(job.step):
             return False
+        if recipe.prints_mean:
+            print(f"epoch {epoch} has the mean {1 / self.committed}")
         self.suffer("between epochs")
         parts.end_epoch()
         if recipe.exports and recipe.skips_by == "phases":
@@ -132,6 +137,7 @@ class Loop:
         return step.number + 1 in (self.recipe.leaves_at, self.recipe.one_total * self.end_of_epoch)
 
     def after_block(self, step):
+        self.committed += 1
         if set(step.batches) - set(self.members):
             self.suffer("at a rejoin")
         self.members = list(step.batches)

@@ -187,20 +187,22 @@ class Trial:
                 raise Wrong(f"{note.name} was exported after {note.number} steps")
 
     def _check_nothing_redone(self, notes):
-        """Only a replica that has itself sat out may run a step's passes again, checks apart."""
+        """Only a replica that has itself sat out may run a step's passes again, but once for each check."""
         recipe, forwards = self.recipe, [note for note in notes if note.kind == "forward"]
         overflown = {note.number for note in forwards if overflows(recipe, note.batch)}
         checked = {note.number for note in forwards if note.is_a_check} - overflown
         if len(checked) > recipe.epochs + 2 * len(recipe.faults) + FALSE_ALARMS:
             raise Wrong(f"twins repeated each other's batches at the steps {sorted(checked)}")
         passes, survivors = Counter(), set()
-        for note in (note for note in notes if note.number not in checked | overflown):
+        checks = Counter(note.number for note in forwards if note.is_a_check and not note.shard)
+        for note in (note for note in notes if note.number not in overflown):
             if note.kind == "decided":
                 survivors.add(note.process)
-            elif note.kind == "forward" and note.process in survivors:
+            elif note.kind == "forward" and note.process in survivors and not note.is_a_check:
                 passes[note.process, note.replica, note.number] += 1
         for (_, replica, number), times in passes.items():
-            if times > 1 and not re.search(rf"replica {replica} sits out", self.output):
+            has_sat_out = f"replica {replica} sits out" in self.output
+            if times > 1 + checks[number] and not has_sat_out:
                 raise Wrong(f"replica {replica} ran step {number}'s forward pass {times} times")
 
     def _check_no_innocent_restarted(self, notes):

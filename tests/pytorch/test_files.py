@@ -158,3 +158,11 @@ def test_a_twin_has_nothing_to_do_once_the_script_has_deleted_the_exports_folder
     assert write(lead, path, 10, b"the lead's")
     shutil.rmtree(path.parent)
     assert twin.is_written(path, twin.next_turn(path, 10))
+
+
+def test_a_replica_that_joined_at_a_loops_end_waits_for_the_write_after_that_end(tmp_path):
+    lead, joiner, path = writer(tmp_path, FIRST), writer(tmp_path, FIRST), tmp_path / "model"
+    lead.write(path, lead.next_turn(path, 10, edges=2), print)
+    assert not joiner.is_written(path, turn := joiner.next_turn(path, 10, edges=3))
+    lead.write(path, lead.next_turn(path, 10, edges=3), print)
+    assert joiner.is_written(path, turn)

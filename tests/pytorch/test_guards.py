@@ -12,7 +12,7 @@ from torch.optim import lr_scheduler as schedulers  # noqa: E402
 
 from firstfault.torch import RefusalError  # noqa: E402
 from firstfault.torch.checks.clipping import Probes, shows_clipping  # noqa: E402
-from firstfault.torch.checks.guards import Guards, check_kinds, check_none_dropped  # noqa: E402
+from firstfault.torch.checks.guards import Guards, IdleOptimizers, check_kinds, check_none_dropped  # noqa: E402
 from firstfault.torch.loop.automatic import Automatic  # noqa: E402
 from firstfault.torch.loop.course import Course  # noqa: E402
 from firstfault.torch.state.tracked import State  # noqa: E402
@@ -395,3 +395,22 @@ def test_an_optimizer_of_something_else_is_not_kept_and_a_second_scaler_must_be_
             scalers[1].scale(torch.ones(1))
     finally:
         guards.end()
+
+
+def test_an_automatic_loop_finds_an_optimizer_that_nothing_would_step():
+    model = torch.nn.Linear(1, 1)
+    tracked, tried, left_out = (torch.optim.SGD([p]) for p in (model.weight, *model.parameters()))
+    idle = IdleOptimizers()
+    with pytest.raises(RefusalError, match="SGD is not tracked"):
+        idle.check(State([model, tracked], []))
+    idle.check(state := State([model, tracked, left_out], []))
+    tried = torch.optim.Adam(tried.param_groups[0]["params"])
+    with pytest.raises(RefusalError, match="Adam is not tracked"):
+        idle.check(state)
+
+
+def test_one_tracked_scheduler_does_not_answer_for_another_optimizers():
+    optimizers = [torch.optim.SGD([each]) for each in torch.nn.Linear(1, 1).parameters()]
+    schedulers = [torch.optim.lr_scheduler.StepLR(each, 1) for each in optimizers]
+    with pytest.raises(RefusalError, match="the scheduler of SGD"):
+        Guards(State([*optimizers, schedulers[0]], []), Probes(True), None, id).begin()

@@ -11,12 +11,15 @@ import pytest
 pytest.importorskip("torchdata")
 
 import torch
+import xxhash
 from torch.utils import data
 from torchdata.stateful_dataloader import StatefulDataLoader
 
 from firstfault.torch import Counts, RefusalError, Stream
+from firstfault.torch.loop.inputs import Inputs
 from firstfault.torch.state import snapshot
 from firstfault.torch.state.own import Own
+from firstfault.torch.state.randomness import Randomness
 
 SIZE = 12
 
@@ -320,3 +323,39 @@ def test_a_place_shows_whether_the_data_is_divided_as_before(replicas):
     stride, later = replicas, process(Lines(at=0), state=first.counted)
     assert later.streams[0].is_divided_as_before() == (replicas == 2)
     assert replicas == 3 or read(later, 2) == [16, 18]
+
+
+def test_items_that_are_read_ahead_do_not_share_the_sources_buffer():
+    buffer = torch.zeros(())
+    own = process(Order(lambda own: map(buffer.fill_, own.samples)))
+    read(own, 1, take=lambda stream: (next(stream), next(stream))[1])
+    own.streams[0].ahead()
+    assert read(own, 2) == [2, 3]
+
+
+def test_a_generator_that_is_tracked_beside_its_stream_does_not_draw_an_item_twice():
+    def make():
+        source = Order(
+            lambda own: iter(lambda: torch.randint(10**9, (), generator=own.rng).item(), -1)
+        )
+        source.rng = torch.Generator().manual_seed(0)
+        return source
+
+    (own := Own([Stream(source := make(), None, 0), source.rng])).load(b"")
+    own.open(), next(own.streams[0]), own.close(), own.put_back()
+    assert read(own, 3) == list(islice(make(), 3))
+
+
+def test_an_item_that_would_lose_its_class_is_not_lent():
+    item = torch.zeros(1).as_subclass(type("Image", (torch.Tensor,), {}))
+    with pytest.raises(ValueError, match="would lose its class"):
+        Inputs(0, Randomness.now(), b"", [[item]]).pack()
+
+
+def test_a_pass_that_format_4_began_ends_in_the_order_that_it_had():
+    torch.manual_seed(xxhash.xxh32_intdigest(b"(7, 2, 0)"))
+    wanted = list(map(int, loader := data.DataLoader(range(SIZE), shuffle=True)))
+    place = {"seed": 7, "number": 2, "read": 5, "skip": 5}
+    later = process(loader, state=snapshot.pack([{"the place of a stream": place}]))
+    got = read(later, 3) + read(process(loader, state=later.counted), SIZE + 4)
+    assert got[:7] == wanted[5:] and sorted(got[7:]) == list(range(SIZE))

@@ -13,6 +13,8 @@ from torchdata.stateful_dataloader import StatefulDataLoader
 
 from firstfault.torch import Counts, RefusalError, Stream
 from firstfault.torch.checks import own_state
+from firstfault.torch.loop.step import Step
+from firstfault.torch.state import snapshot
 from firstfault.torch.state.own import Own
 
 
@@ -197,3 +199,11 @@ def test_one_of_a_stream_is_refused_before_an_attempt_that_is_run_again_can_coun
     check.begin(), drop(own, items.__next__)
     with pytest.raises(RefusalError, match="fetching ahead"):
         check.end(0)
+
+
+def test_a_witness_has_a_place_among_the_members_though_it_is_not_one():
+    step = Step(0, 0, {0: 0, 2: 1}, int, print, print)
+    step.replica = 1
+    assert 1 not in step.members and not step.has_doubled
+    assert step.members.index(1) == 0 and step.has_doubled
+    assert snapshot.unpack(snapshot.pack(step.members)) == (0, 2)

@@ -172,3 +172,22 @@ def test_a_count_that_had_moved_after_the_block_goes_on_from_there_once_it_is_me
     runs = [job(text, form, hosts=1) for form in ("late", "mended")]
     assert [done.status for done in runs] == [1, 0]
     assert [note["at"] for done in runs for note in done.notes] == [0, 1, 2, 3, 4]
+
+
+def test_a_rehearsal_leaves_the_scripts_own_files_as_they_were(job, tmp_path):
+    names = "saved", "opened", "replaced", "folder/removed"
+    (tmp_path / "folder").mkdir()
+    for name in names:
+        (tmp_path / name).write_text("real")
+    text = """
+        import shutil
+        if job.rank == 0:
+            torch.save(0, "saved"), open("opened", "w").close(), shutil.rmtree("folder")
+            open("draft", "w").close(), os.replace("draft", "replaced")
+        job.track(model, optimizer)
+        for step in job.steps(1):
+            with step:
+                train(step)
+    """
+    assert job(text, flags=["--rehearse"]).told("the job has finished")
+    assert [(tmp_path / name).read_bytes() for name in names] == [b"real"] * 4

@@ -400,3 +400,41 @@ def test_a_rank_that_wakes_to_find_its_origin_pruned_does_not_fail_the_job(tmp_p
         assert opened.read() == b"1 10"
     with pytest.raises(Fenced, match="trained on"):
         job.read()
+
+
+class Lagging(Disk):
+    """As on NFS, a folder's listing stays as this host first saw it, until it writes there."""
+
+    def __init__(self, root):
+        super().__init__(root)
+        self.seen = {}
+
+    def names(self, folder):
+        return self.seen.setdefault(Path(folder), super().names(folder))
+
+    def link(self, existing, path):
+        super().link(existing, path)
+        for folder in Path(path).parents:
+            self.seen.pop(folder, None)
+
+
+def test_listings_that_lag_refuse_no_job_and_change_no_restarts_checkpoint(tmp_path):
+    first, lagging = Lineage(tmp_path, 1), Folder(Lagging(tmp_path), TWO_STAGES, 0)
+    lagging.origin(first.view)
+    first.save(10, 20, 30)
+    lagging.check_shared(first.view, 0)
+    view, read = View(ledger=1, **restart(1, restore=Checkpoint(0, 20))), []
+    lagging.read(view, lagging.origin(view), lambda file: read.append(file.read()))
+    assert read == [b"1 20"]
+
+
+def test_a_replaced_writer_whose_listings_lag_harms_no_checkpoint_and_no_export(tmp_path):
+    first, zombie = Lineage(tmp_path, 1).save(10), Folder(Lagging(tmp_path), TWO_STAGES, 0)
+    zombie.origin(first.view), zombie.turns_at(path := tmp_path / "model")
+    second = Lineage(tmp_path, 1, **restart(1, restore=Checkpoint(0, 10))).save(20)
+    assert second.ranks[0].take_turn(path, second.ranks[0].turn(second.view, 20, 1))
+    zombie.save(first.view, 0, 0, 20, lambda file: file.write(b"zombie"))
+    zombie.prune(replace(first.view, recorded=Checkpoint(0, 10)), 1)
+    assert not zombie.take_turn(path, zombie.turn(first.view, 30, 1))
+    assert Lineage(tmp_path, 1, **restart(2, restore=Checkpoint(1, 20))).read() == b"1 20"
+    assert Lineage(tmp_path, 2).read() == b"1 20"

@@ -150,7 +150,9 @@ class Folder:
     def check_shared(self, view: View, generation: int) -> None:
         """For any rank, once a writer must have claimed the folder."""
         own = self._look().begun_in(view.lineage, view)
-        if not (own and own.claimed) and not self._disk.is_full():
+        # A listing may lag behind another host's claim, where a look-up by name does not.
+        is_claimed = own and (own.claimed or self._disk.get(f"{own.folder}/claim"))
+        if not is_claimed and not self._disk.is_full():
             if generation > view.lineage:  # it replaced a rank that could see the claim
                 raise self._unseen()
             raise Unusable(
@@ -206,20 +208,15 @@ class Folder:
         return self._get(view, origin, f"{name}-{self._shard}")
 
     def pass_over(self, view: View, origin: Checkpoint, is_first: bool) -> bool:
-        """Has the next restart take it for one at a `break`, unless the one before it is gone.
-
-        Each lineage that begins at a loop's end saves that step again, so there may be several.
-        """
+        """Has the next restart take it for one at a `break`, unless the one before it is gone."""
         found = self._look()
-        own, ours = found.begun_in(view.lineage, view), [each.number for each in found.of_job(view)]
-        history = list(filter(found.is_complete, found.history(own)))
-        is_saved = own and Checkpoint(own.number, origin.step) in history
-        has_earlier = is_first or any(each.step < origin.step for each in history)
-        same = [each for each in (origin, *history) if each.step == origin.step]
-        if not (is_saved and has_earlier and all(each.lineage in ours for each in same)):
+        history = found.history(found.begun_in(view.lineage, view))
+        earlier = (each for each in history if each.step < origin.step)
+        if not (
+            self.is_of_job(view, origin) and (is_first or any(map(found.is_complete, earlier)))
+        ):
             return False
-        for each in same:
-            self._disk.put(f"{folder_of(each)}/{BY_BREAK}", b"")
+        self._disk.put(f"{folder_of(origin)}/{BY_BREAK}", b"")
         return True
 
     def save_late(self, view: View, replica: int, step: int, data: bytes) -> None:
@@ -384,7 +381,11 @@ class Folder:
             if lineage := found.begun_in(planned.lineage, view):
                 own = Checkpoint(lineage.number, planned.step)
                 is_its_start = planned.step == _first_step(lineage) and not found.is_complete(own)
-                return lineage.origin if is_its_start else found.before_any_break(own)
+                chosen = lineage.origin if is_its_start else own
+                ours = {each.number for each in found.of_job(view)}
+                return (
+                    found.before_any_break(chosen) if chosen and chosen.lineage in ours else chosen
+                )
             raise self._unseen()
         # Others may claim, save and prune between two listings, so ask until nothing has moved.
         before, now = None, (found.by_number, _start_of_job(found, view))

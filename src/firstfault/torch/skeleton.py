@@ -18,7 +18,18 @@ import torch
 PROTOCOL = 4  # from 5 on, NumPy's arrays need one more global, for no gain here
 
 _PLAIN = {
-    "builtins": {"bytearray", "complex", "dict", "float", "int", "list", "range", "set", "slice"},
+    "builtins": {
+        "bytearray",
+        "complex",
+        "dict",
+        "float",
+        "int",
+        "list",
+        "range",
+        "set",
+        "slice",
+        "tuple",
+    },
     "collections": {"Counter", "OrderedDict", "defaultdict", "deque"},
     "numpy": {"dtype", "ndarray"},
     "numpy.core.multiarray": {"_reconstruct", "scalar"},

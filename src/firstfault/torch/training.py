@@ -174,6 +174,8 @@ class Training:
     def end(self, step: Step) -> None:
         """After the update."""
         step.end()
+        if loop := self._passage.loop:
+            loop.note_weights()
 
     def stop(self) -> None:
         """Makes the next step that is decided the loop's last, in every replica."""
@@ -194,9 +196,12 @@ class Training:
         seed: int = 0,
         drop_last: bool = False,
     ) -> Sampler:
-        return Sampler(
+        sampler = Sampler(
             data if isinstance(data, int) else len(data), batch_size, shuffle, seed, drop_last
         )
+        self._passage.samplers.add(sampler.key)
+        sampler.on_read = self._passage.note_sampler
+        return sampler
 
     def share(self, **metrics: Any) -> None:
         """The next `reduce()` gives each one's mean over the twins that shared it."""

@@ -45,11 +45,12 @@ FAILING_WAIT_S = 1.0  # a failing rank's twins wait for its death, so it spares 
 UPDATE = "next-update"  # the name of a checkpoint's record of that
 
 
-class _Late(Struct):
+class Late(Struct):
     """What one replica had yet to share at a checkpoint's step."""
 
     metrics: dict[str, float] = {}
     own: dict[int, bytes] = {}  # by loop, its own state, if that had moved after `reduce()`
+    is_to_stop: bool = False
 
 
 class Checkpoints:
@@ -78,6 +79,12 @@ class Checkpoints:
         self._error: Exception | None = None  # of a task, for the training thread to raise
         self._folder.check_seen(self._ordered())
 
+    @property
+    def speaks(self) -> bool:
+        """Whether this is the rank that tells what the whole job has loaded."""
+        members = self._runtime.driver.view.members(self._runtime.job)
+        return self._shard == 0 and self._replica == min(members, default=0)
+
     def on_storage(self) -> AbstractContextManager[None]:
         """Shared storage may keep a sound host waiting."""
         return self._runtime.tracker.long_section(STORAGE_S)
@@ -86,12 +93,14 @@ class Checkpoints:
         """For a rank that loads: the step that its lineage starts from."""
         with self._starting(view):
             self._origin = self._folder.origin(view)
+            # To save that step again would claim the folder for a run that has trained nothing.
+            self._saved_step = self._origin.step if self._origin else None
             self.is_rerun = not (self._origin and self._folder.is_of_job(view, self._origin))
             if correction := self._folder.correction(view):
                 self._runtime.tell(self._runtime.driver.found, correction)
-        if self._origin and self._assignment.rank == 0:
+        if self._origin and self.speaks:
             self._runtime.say(f"resuming from {self._folder.root / folder_of(self._origin)}")
-        elif self._assignment.rank == 0 and not view.fresh and self._folder.has_trained_before():
+        elif self.speaks and not view.fresh and self._folder.has_trained_before():
             self._runtime.say(f"{self._folder.root} holds no checkpoint; starting at step 0")
         return self._origin.step if self._origin else 0
 
@@ -150,11 +159,11 @@ class Checkpoints:
                 return self._folder.read_next(self._runtime.driver.view, self._origin, name)
         return None
 
-    def own_after_origin(self) -> dict[int, bytes]:
+    def late_after_origin(self) -> Late:
         view, origin = self._runtime.driver.view, self._origin
         with self.on_storage():
             data = self._folder.read_late(view, origin, self._replica) if origin else None
-        return msgspec.msgpack.decode(data, type=_Late).own if data else {}
+        return msgspec.msgpack.decode(data, type=Late) if data else Late()
 
     def pass_over_origin(self, is_first: bool) -> bool:
         """Whether another restart would now begin before what this one has loaded."""
@@ -173,15 +182,13 @@ class Checkpoints:
         sharers = self._folder.late_replicas(view, self._origin)
         read = [self._replica] if replicas == self._runtime.job.dp else sharers
         files = filter(None, (self._folder.read_late(view, self._origin, each) for each in read))
-        lates = (msgspec.msgpack.decode(data, type=_Late) for data in files)
+        lates = (msgspec.msgpack.decode(data, type=Late) for data in files)
         return mean_metrics(late.metrics for late in lates) if sharers else None
 
-    def note_waiting(
-        self, view: View, step: int, metrics: dict[str, float], own: dict[int, bytes] | None = None
-    ) -> None:
-        """For the checkpoint of `step`, in case no later step averages them."""
-        if metrics or own:
-            data = msgspec.msgpack.encode(_Late(metrics, own or {}))
+    def note_waiting(self, view: View, step: int, late: Late) -> None:
+        """For the checkpoint of `step`, in case no later step takes it up."""
+        if late != Late():
+            data = msgspec.msgpack.encode(late)
             with self.on_storage(), suppress(OSError, Unusable):  # a save reports the trouble
                 self._folder.save_late(view, self._replica, step, data)
 
@@ -273,8 +280,10 @@ class Checkpoints:
         try:
             self._folder.check_not_fenced(driver.view, self._replica, generation)
             return self._folder.take_turn(path, turn)
-        except (Fenced, Unusable):
+        except Fenced:
             return False
+        except Unusable as error:
+            raise RefusalError(f"{path} is not written, since {error}") from None
         except OSError:
             is_late = any(map(turn.yields_to, self.turns_at(path)))
             return False if is_late or outdated(driver.latest, self._replica, generation) else None

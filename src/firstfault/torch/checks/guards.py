@@ -12,6 +12,7 @@ would be lost only at a restart:
   but could not say why.
 """
 
+import gc
 import time
 from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import wraps
@@ -67,6 +68,38 @@ def check_none_dropped(before: Sequence[Any], now: Sequence[Any]) -> None:
         )
 
 
+class IdleOptimizers:
+    """An automatic loop steps only those that are tracked, so no hook would show another."""
+
+    def __init__(self) -> None:
+        self._before_track: WeakSet[Optimizer] = WeakSet(_live_optimizers())
+
+    def check(self, state: State) -> None:
+        if self._find(state):
+            gc.collect()  # the script may have dropped it
+            if name := self._find(state):
+                raise RefusalError(
+                    f"{name} is not tracked, so nothing would step it; give track() every "
+                    "optimizer, and between phases change the groups of those"
+                )
+
+    def _find(self, state: State) -> str:
+        """One from before `track` may only have been tried out, unless its parameters lack one."""
+        tracked = [*state.optimizers, *state.inner_optimizers()]
+        ours = {each for each in state.parameters() if each.requires_grad}
+        unserved = ours.difference(*map(parameters_of, tracked))
+        for each in _live_optimizers():
+            its = ours.intersection(parameters_of(each))
+            is_due = its <= unserved or each not in self._before_track
+            if its and is_due and all(each is not one for one in tracked):
+                return type(each).__name__
+        return ""
+
+
+def _live_optimizers() -> list[Optimizer]:
+    return [each for each in gc.get_objects() if Optimizer in type(each).__mro__]
+
+
 class NoLoop:
     """From `join` until the script asks for a step. It may try an optimizer out meanwhile."""
 
@@ -114,7 +147,7 @@ class Guards:
         self._hooks: dict[object, Any] = {}
         self._known: WeakSet[Optimizer] = WeakSet()  # to be tracked, or to train something else
         self._scalers: WeakSet[Any] = WeakSet()
-        self._scheduler_is_known = False
+        self._scheduled: WeakSet[Optimizer] = WeakSet()
         self._plain_scale = torch.amp.GradScaler.scale
         self._plain_unscale = torch.amp.GradScaler.unscale_
         self._unscaled: list[tuple[Any, Optimizer]] = []  # by a scaler, before `reduce()`
@@ -221,10 +254,10 @@ class Guards:
             )
 
     def _check_scheduler(self, optimizer: Optimizer) -> None:
-        if hasattr(optimizer.step, "_wrapped_by_lr_sched") and not self._scheduler_is_known:
-            if not self._times_held("last_epoch"):
+        if hasattr(optimizer.step, "_wrapped_by_lr_sched") and optimizer not in self._scheduled:
+            if self._times_held("last_epoch") <= len(self._scheduled):
                 raise _untracked(f"the scheduler of {type(optimizer).__name__}")
-            self._scheduler_is_known = True
+            self._scheduled.add(optimizer)
 
     def _check_scaler(self, scaler: Any) -> None:
         if scaler.is_enabled() and scaler not in self._scalers:

@@ -10,7 +10,8 @@ a loader, or random numbers.
 
 from collections.abc import Sequence
 from functools import wraps
-from typing import Any
+from typing import Any, ClassVar
+from weakref import WeakSet
 
 import torch
 import torch.distributed as dist
@@ -33,6 +34,7 @@ _ADVICE = (
 class SameData:
     # One that is given the replica's size is sound if its data set is the replica's own.
     has_a_local_sampler = has_asked_for_a_rank = False
+    defaults: ClassVar[WeakSet[object]] = WeakSet()  # samplers that are still as DDP had them
 
     @classmethod
     def watch(cls, replica_size: int) -> None:
@@ -41,6 +43,8 @@ class SameData:
         @wraps(plain_init)
         def init(own: Any, dataset: Any, num_replicas: Any = None, *more: Any, **by: Any) -> None:
             plain_init(own, dataset, num_replicas, *more, **by)
+            if num_replicas is None:
+                cls.defaults.add(own)
             cls.has_a_local_sampler |= own.num_replicas <= replica_size
 
         @wraps(plain_rank)
@@ -71,7 +75,9 @@ class SameItems:
         if not sources or not all(each.is_checked for each in own.streams):
             return b""
         if all(shards := [self._shard_of(each) for each in sources]):
-            return b"shards " + b"".join(shards)
+            orders = (dataloaders.sampler_of(_loaders_of(each)[0]) for each in sources)
+            is_default = all(each in SameData.defaults for each in orders)
+            return (b"default " if is_default else b"shards ") + b"".join(shards)
         if asked_for_batch or len(own.streams) < len(own.objects):
             return b""
         return b"items " + trails.of_all([each.taken() for each in own.streams])
@@ -80,7 +86,8 @@ class SameItems:
         """In a loop that is not verified, each replica may take its own part of equal items."""
         if len(twins) > 1 and twins[0] and len(set(twins)) == 1:
             self._equal.add(twins[0])
-            if twins[0].startswith(b"shards") or (is_verified and len(self._equal) >= EQUAL_STEPS):
+            is_certain = twins[0].startswith(b"shards") or len(self._equal) >= EQUAL_STEPS
+            if twins[0].startswith(b"default") or (is_verified and is_certain):
                 raise RefusalError(
                     f"all replicas read the same data; {_ADVICE}. If that is as you intend, write "
                     "`job.stream(loader, checked=False)`"
@@ -88,7 +95,7 @@ class SameItems:
 
     def _shard_of(self, source: object) -> bytes:
         """Names the data of a loader that divides it only within the replica, less augmentation."""
-        for loader in dataloaders.within(source.source if type(source) is Stream else source)[:1]:
+        for loader in _loaders_of(source)[:1]:
             order = dataloaders.sampler_of(loader)
             if isinstance(order, DistributedSampler) and order.num_replicas <= self._replica_size:
                 if id(loader) not in self._shards:
@@ -96,6 +103,10 @@ class SameItems:
                 place = [order.rank, order.num_replicas, order.seed, order.epoch, len(order)]
                 return self._shards[id(loader)] + trails.of_all(place)
         return b""
+
+
+def _loaders_of(source: object) -> list[Any]:
+    return dataloaders.within(source.source if type(source) is Stream else source)
 
 
 def _samples_of(loader: Any) -> list[Any]:

@@ -47,6 +47,9 @@ class Course(Struct):
     counted_from: int | None = None  # the step at which the script gave that total
     earlier_total: int | None = None  # of the loop before
     ending: Ending | None = None
+    opening_changes: bool = False  # its phase's lines before it have changed shared state
+    is_closed: bool = False  # it was left only as its phase ended, so those after it have run
+    samplers: tuple[tuple[int, ...], ...] = ()  # the keys of those that it has read
     # Hashes of the paths that the lines leading to it have written. None is unknown.
     writes: tuple[int, ...] | None = ()
     save_at: int = 0  # its first step is saved, so that no resume runs the lines before it again
@@ -106,10 +109,11 @@ class Course(Struct):
 
     def enter(self, position: "Position", is_again: bool = False) -> None:
         if not is_again:
+            self.opening_changes, self.samplers = position.opening_changes, ()
             self.earlier_total, self.save_at = self.total, self.step + 1 if self.loop else 0
         if not is_again or position.total != self.total:
             self.counted_from = self.step
-        self.knows_item = True
+        self.knows_item, self.is_closed = True, False
         if self.ending not in (None, "total", "stop"):
             self.shared_last = {}  # they might end this loop too
         self.loop += not is_again
@@ -140,6 +144,7 @@ class Position(Struct, frozen=True):
     item: int | None
     total: int
     writes: tuple[int, ...]
+    opening_changes: bool = False
 
 
 def _upgraded(fields: dict[str, Any]) -> dict[str, Any]:

@@ -87,13 +87,17 @@ class Exits:
                 self._on_break()
 
     def _exit(self, status: Any = None, /) -> NoReturn:
-        self._is_signalled = _has_a_handler(traceback.walk_stack(sys._getframe()))
+        self._is_signalled = is_in_a_handler()
         self.note(SystemExit(status))
         self._plain_exit(status)
 
 
 def uncaught() -> BaseException | None:
     return getattr(sys, "last_value", None)
+
+
+def is_in_a_handler() -> bool:
+    return _has_a_handler(traceback.walk_stack(sys._getframe()))
 
 
 def _has_a_handler(frames: Iterable[tuple[FrameType, int]]) -> bool:

@@ -11,6 +11,7 @@ from firstfault.rank.disk import Stream
 from firstfault.rank.folder import Turn
 
 _PART = "part"  # in the name of a draft, until it is whole
+_MOST_WRITES = 10**6  # of one file, at one moment
 
 
 class Turns(Protocol):
@@ -47,15 +48,18 @@ class Exports:
 
     def __init__(self, turns: Turns) -> None:
         self._turns = turns
-        self._step = 0
-        self._writes: Counter[Path] = Counter()  # at that step
+        self._moment = 0, 0
+        self._writes: Counter[Path] = Counter()  # since then
 
-    def next_turn(self, path: Path, step: int) -> Turn:
-        """The lead's. Each replica asks once for each of the script's calls."""
-        if step != self._step:
-            self._step, self._writes = step, Counter()
+    def next_turn(self, path: Path, step: int, edges: int = 0) -> Turn:
+        """The lead's. Each replica asks once for each of the script's calls.
+
+        `edges` counts the starts and ends of loops, at each of which a replica may have joined.
+        """
+        if (step, edges) != self._moment:
+            self._moment, self._writes = (step, edges), Counter()
         self._writes[path] += 1
-        return self._turns.turn(step, 2 * self._writes[path] - 1)
+        return self._turns.turn(step, 2 * (edges * _MOST_WRITES + self._writes[path]) - 1)
 
     def write(self, path: Path, turn: Turn, write: Stream) -> bool:
         draft = self._draft(path, turn, write)

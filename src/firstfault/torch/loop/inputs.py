@@ -5,6 +5,7 @@ from typing import Any, NamedTuple
 
 import torch
 
+from firstfault.torch import skeleton
 from firstfault.torch.state import snapshot
 from firstfault.torch.state.randomness import Randomness
 
@@ -19,6 +20,9 @@ class Inputs(NamedTuple):
 
     def pack(self) -> bytes:
         """Raises `NotPlainError` if an item is of a class that no twin would unpack."""
+        for _, leaf in skeleton.leaves(self.items):
+            if skeleton.is_dense(leaf) and type(leaf) is not torch.Tensor:
+                raise skeleton.NotPlainError(f"a {type(leaf).__name__} would lose its class")
         data = snapshot.pack((self.batch, tuple(self.randomness), self.own, self.items))
         snapshot.unpack(data)
         return data

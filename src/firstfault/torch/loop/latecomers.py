@@ -62,6 +62,12 @@ class Latecomers:
             if runtime.await_later_loop(loop, RESEND_S) or runtime.driver.latest.regroup != regroup:
                 runtime.restart(why)
 
+    def restart_before(self, loaded: Course, why: str) -> None:
+        """Returns only if the job has no checkpoint before the one that it has loaded."""
+        is_first = loaded.loop == 1 and loaded.step <= self._checkpoint_steps
+        if self._checkpoints.pass_over_origin(is_first):
+            self._runtime.restart(why)
+
     def _is_a_twin_healing(self) -> bool:
         view = self._runtime.driver.latest
         return bool(view.healing) and view.trains(self._runtime.replica) and not view.stopping
@@ -82,8 +88,7 @@ class Latecomers:
             runtime.say(f"this rank has left the script's end to its twins, since {why}")
             sys.stdout.flush()
             os._exit(0)  # Python has settled on status 1
-        if checkpoints.pass_over_origin(missed.loop == 1 and missed.step <= self._checkpoint_steps):
-            runtime.restart(why)
+        self.restart_before(missed, why)
         runtime.say(
             f"{why}: the checkpoint is of its end. Let those lines do without the loop's "
             "variables, as by `if losses:`, or keep those in a tracked firstfault.torch.Counts"

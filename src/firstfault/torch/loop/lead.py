@@ -51,16 +51,16 @@ class Lead:
     def write(self, path: str | os.PathLike[str], write: Stream) -> bool:
         passage, place, lead = self._passage, Path(path).absolute(), self._replica
         if not passage.note_write(place):
-            if passage.is_cut_short and lead == self._runtime.replica:
-                self._runtime.say(
-                    f"{path} is not written, since the job was stopped before that line"
-                )
+            if (why := passage.why_not_in_step) and lead == self._runtime.replica:
+                self._runtime.say(f"{path} is not written, since {why}")
             return False
         if passage.is_tracking:
             self._point.state.settle()  # a device that hangs is no slow storage
         # Between loops, twins wait for a write as they do for a checkpoint.
         with nullcontext() if passage.loop else self._checkpoints.on_storage():
-            turn = self._exports.next_turn(place, self._point.course.step)
+            course = self._point.course
+            edges = 2 * course.loop + bool(course.ending)
+            turn = self._exports.next_turn(place, course.step, 0 if passage.start else edges)
             if lead == self._runtime.replica:
                 return self._exports.write(place, turn, write)
             earlier = [lead, *(each for each in range(self._runtime.replica) if each != lead)]

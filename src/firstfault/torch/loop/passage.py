@@ -27,6 +27,7 @@ from firstfault.torch.loop.commit import OTHER_SHARD_S, CommitPoint
 from firstfault.torch.loop.course import Position
 from firstfault.torch.loop.interlude import Interlude, start_up_s
 from firstfault.torch.loop.latecomers import SCRIPT_HAS_ENDED, Latecomers
+from firstfault.torch.loop.sampler import Key, check_cut_as_before
 from firstfault.torch.loop.start import Start
 from firstfault.torch.loop.step import Step
 from firstfault.torch.loop.steps import Loop, WarmUp
@@ -38,6 +39,7 @@ from firstfault.torch.transport.averaging import Place
 from firstfault.torch.transport.runtime import Runtime
 from firstfault.torch.transport.world import World
 
+MAX_SAMPLERS = 16
 _ONE_LOOP_EACH = (
     "so a new process could not find the job's loop; give each loop its own item of one "
     "job.phases, as in `for epoch in job.phases(range(10)):` around `for step in job.steps(...):`"
@@ -92,9 +94,14 @@ class Passage:
         self._unsaved = ""  # why the last loop ended with no checkpoint
         self._is_worth_exporting = False  # in that case: its state is finite
         self._has_left_one = False
+        self._asked = 0  # the total, as the script gave it for its latest loop
+        self._at_phase = b""  # a digest of the shared state as this phase opened
+        self.samplers: set[Key] = set()  # that the script has made
+        self._samplers_before: tuple[Key, ...] = ()  # that a rerun's loop had read
+        self._idle: guards.IdleOptimizers
         self._totals = Totals()
         self._latecomers = Latecomers(runtime, checkpoints, point.checkpoint_steps)
-        self._updates = Updates(checkpoints.note_update, runtime.say, runtime.sender.rank == 0)
+        self._updates = Updates(checkpoints.note_update, runtime.say, checkpoints.speaks)
 
     # What the script calls.
 
@@ -117,6 +124,7 @@ class Passage:
             if not point.state.parameters():
                 raise RefusalError("track() was given no parameters; give it the model")
             self._refusal, self._tracked = None, [*shared, *own]
+            self._idle = guards.IdleOptimizers()
             self.start.resume(has_loaded_own)
 
     def phases(self, items: Iterable[T]) -> Iterator[T]:
@@ -140,8 +148,13 @@ class Passage:
                     return
                 self._phase, self._item, skipped = phase, item, []
                 del self._writes[self._first_writes :]
+                if self.start:
+                    self.start.open_phase(phase)
+                self._at_phase = self._digest()
                 yield item
-                self._leave()
+                self._leave(ends_its_phase=True)
+                if self.start and not self.start.close_phase():
+                    self._go_back()
             self._check_skipped(skipped, None)
             self._is_astray |= bool(skipped)
         finally:
@@ -162,11 +175,15 @@ class Passage:
                 if self._exits.is_leaving_on_purpose():
                     self._leave_on_purpose(loop)
                 self._exits.forget_for()
+                loop.note_weights()
             raise
 
     def begin(self, total: int) -> Step | None:
         """Each attempt of a loop, and then None."""
-        if self.loop is None and not (self._latest and self._latest.phase == self._phase):
+        is_another = total != self._asked and total > self._point.course.step
+        if self.loop is None and (
+            is_another or not (self._latest and self._latest.phase == self._phase)
+        ):
             self._enter(total, manual=True)
         return self._next_step(self.loop) if self.loop else None
 
@@ -178,9 +195,27 @@ class Passage:
                 return False
         return self.is_in_step
 
+    def note_sampler(self, key: Key) -> None:
+        course = self._point.course
+        if self.loop and key not in course.samplers:
+            if not self.loop.has_committed:
+                check_cut_as_before(key, self._samplers_before, self.samplers)
+            course.samplers = *course.samplers[-MAX_SAMPLERS:], key
+
+    @property
+    def why_not_in_step(self) -> str:
+        """If no other process is, either."""
+        if self.is_cut_short:
+            return "the job was stopped before that line"
+        if self.start and self.start.misfit:
+            return "the checkpoint does not fit the model"
+        return "the checkpoint is past that line" if self.start and self._is_astray else ""
+
     @property
     def is_in_step(self) -> bool:
-        restores = self.start is not None and self._runtime.driver.restores
+        restores = (
+            self.start is not None and self._runtime.driver.restores and not self.start.misfit
+        )
         return (self._point.holds_state or restores) and not (self._is_astray or self.is_cut_short)
 
     @property
@@ -202,6 +237,19 @@ class Passage:
             with self._refusing():
                 self.start.check_items(skipped, item)
 
+    def _digest(self) -> bytes:
+        with self._point.whole_state():
+            return self._point.state.digest()
+
+    def _go_back(self) -> NoReturn:
+        """Its phase's lines before the loop have run twice, and those after it once."""
+        why = "the script left out the loop that the checkpoint ends, but not the lines before it"
+        self._latecomers.restart_before(self._point.course, why)
+        with self._refusing():
+            raise RefusalError(
+                f"{why}, which change shared state; call job.steps there even if no step is left"
+            )
+
     def _refuse_a_second(self, what: str) -> NoReturn:
         """The first is left with a checkpoint, from which the mended script goes on."""
         self._leave()
@@ -219,14 +267,19 @@ class Passage:
             self._refuse_a_second("the script has a second loop outside job.phases")
         with self._refusing():
             self._check_way_here()
-            point, start = self._point, self.start
+            if not manual:
+                self._idle.check(self._point.state)
+            point, start, self._asked = self._point, self.start, total
             if start and start.is_again(self._phase):
                 total = self._totals.first(point.course, total, start.step, start.is_rerun)
                 start.check_total(total)
             else:
                 total = self._totals.later(point.course, total)
             item = self._item if self._phase and type(self._item) is int else None
-            self._latest = position = Position(self._phase, item, total, tuple(self._writes))
+            changes = bool(self._phase) and self._at_phase != self._digest()
+            self._latest = position = Position(
+                self._phase, item, total, tuple(self._writes), changes
+            )
             self._no_loop.end()
             if start and not (self._runtime.driver.restores or start.is_again(self._phase)):
                 self._follow_out(start)
@@ -264,6 +317,7 @@ class Passage:
         ending = start.ending(position.phase)
         start.expect_update(self._updates)
         start.begin(position)
+        self._samplers_before = self._point.course.samplers if start.is_rerun else ()
         self.start, self._is_cold = None, not (self._point.holds_state or start.warm_up)
         loop = self._open(manual, start.warm_up)
         loop.ending, loop.is_over, self._point.is_stopped = ending, bool(ending), ending == "stop"
@@ -323,7 +377,7 @@ class Passage:
             with suppress(RefusalError):  # nothing could catch it here, so it waits for the exit
                 self._leave()
 
-    def _leave(self) -> None:
+    def _leave(self, ends_its_phase: bool = False) -> None:
         loop, self.loop, point = self.loop, None, self._point
         if loop is None:
             return
@@ -333,7 +387,7 @@ class Passage:
             try:
                 if loop.refusal:
                     raise loop.refusal
-                self._is_astray = not loop.leave()
+                self._is_astray = not loop.leave(ends_its_phase)
             finally:
                 loop.guards.end()
                 point.is_in_a_loop = point.is_to_stop = False
@@ -353,6 +407,7 @@ class Passage:
             with point.whole_state():
                 self._is_worth_exporting = not point.state.not_finite()
             mend = "mend its folder" if self._is_worth_exporting else "mend what made it diverge"
+            mend = "mend its script" if loop.is_altered else mend
             self._unsaved = f"the job has no final checkpoint; {mend} and rerun it ({why})"
         if point.is_stopped and not self._is_worth_exporting:
             self.is_cut_short = point.course.step < point.course.total

@@ -1,6 +1,13 @@
 """Turns the job's batch numbers into samples."""
 
+from collections.abc import Callable, Collection
+
 import torch
+
+from firstfault.torch.refusal import RefusalError
+
+Key = tuple[int, ...]  # what decides its order, and then what cuts that into batches
+_OF_THE_ORDER = 3
 
 
 class Sampler:
@@ -19,7 +26,13 @@ class Sampler:
         self._batches = samples // batch_size if drop_last else -(-samples // batch_size)
         if self._batches < 1:
             raise ValueError(f"{samples} samples make no batch of {batch_size}")
+        self.key: Key = tuple(map(int, (samples, shuffle, seed, batch_size, self._batches)))
+        self.on_read: Callable[[Key], object] = len
         self._orders: dict[int, torch.Tensor] = {}  # a step may span the end of an epoch
+
+    def __getstate__(self) -> dict[str, object]:
+        """A loader's workers may be sent it."""
+        return vars(self) | {"on_read": len}
 
     def __len__(self) -> int:
         """Batches in an epoch, over all replicas."""
@@ -28,6 +41,7 @@ class Sampler:
     def __getitem__(self, batch: int) -> list[int]:
         if batch < 0:
             raise IndexError(f"a batch's number is at least 0, not {batch}")
+        self.on_read(self.key)
         epoch, index = divmod(batch, self._batches)
         first = index * self._batch_size
         last = min(first + self._batch_size, self._samples)
@@ -46,3 +60,14 @@ class Sampler:
 
     def epoch(self, batch: int) -> int:
         return batch // self._batches
+
+
+def check_cut_as_before(key: Key, before: Collection[Key], made: Collection[Key]) -> None:
+    """In a rerun's first step. The job counts batches, which only one size turns into samples."""
+    for was in () if key in before else set(before).difference(made):
+        if was[:_OF_THE_ORDER] == key[:_OF_THE_ORDER]:
+            raise RefusalError(
+                f"the checkpoint counts batches of {was[-2]} samples, {was[-1]} to a pass, and "
+                f"job.sampler now makes {key[-1]} of {key[-2]}, so samples would be repeated and "
+                "skipped; keep the batch size, or give it another seed to shuffle anew"
+            )

@@ -30,7 +30,7 @@ from firstfault.torch.loop.course import FORMAT, Course, Ending, Position
 from firstfault.torch.loop.steps import WarmUp
 from firstfault.torch.loop.totals import ResumedStep
 from firstfault.torch.refusal import RefusalError
-from firstfault.torch.state.own import is_a_source
+from firstfault.torch.state import dataloaders, snapshot
 from firstfault.torch.state.tracked import read_course
 from firstfault.torch.transport import lending
 from firstfault.torch.transport.groups import Needs
@@ -65,6 +65,9 @@ class Start:
             course.dealt, course.lead, course.differed = tuple(range(runtime.job.dp)), 0, {}
         else:
             point.course = Course.decode(world.agree("course", runtime.ask_a_twin().encode()))
+        self._late = checkpoints.late_after_origin()
+        self._at_phase = b""  # a digest of the state as the job's phase opened
+        self.misfit = ""  # why the model lacks the checkpoint's weights, for now
         self._resumed = ResumedStep(point.course.step)
         self._lacks_items = False  # it has skipped phases whose items the checkpoint does not show
 
@@ -123,7 +126,7 @@ class Start:
             elif not (must_replay or is_barred):
                 self.warm_up = WarmUp(course.step, course.deal({replica})[replica])
         try:
-            late = self._checkpoints.own_after_origin() if own.objects else {}
+            late = self._late.own
             loop = max((each for each in late if each <= course.loop), default=0)
             own.load(own.with_later(after, late.get(loop, b"")), before, replays)
             own.counted = after
@@ -144,6 +147,29 @@ class Start:
         """A loop whose total is behind the job. Format 1 does not say which loop it was in."""
         if self._lacks_a_loop and phase:
             self._point.course.loop = phase + 1
+        elif self.is_again(phase):
+            self._undo_the_way_here(is_again=True)
+            self._at_phase = b""
+
+    def open_phase(self, phase: int) -> None:
+        """The script may leave out a loop that has ended, and then nothing would be undone."""
+        if phase == self.phase and self.has_checkpoint and self._point.course.ending:
+            if self._loaded != self._digest():
+                self._load_again()
+            self._at_phase = self._digest()
+
+    def close_phase(self) -> bool:
+        """It has done so. Returns whether the state is certain to be the job's after that phase."""
+        before, self._at_phase, course = self._at_phase, b"", self._point.course
+        if not before or before == self._digest():
+            return True
+        if course.is_closed:
+            self._load_again()
+        return course.is_closed or not course.opening_changes
+
+    def _load_again(self) -> None:
+        self._read(self._read_if_it_fits)
+        self._point.on_load()
 
     def check_items(self, skipped: Sequence[object], item: object) -> None:
         """At the job's phase, or with None after the last, if there were too few."""
@@ -164,10 +190,19 @@ class Start:
 
     def has_written(self, writes: Sequence[int], path: Path) -> bool:
         """Whether the job made the last of these calls of `write` on its own way to its loop."""
-        if (known := self._point.course.writes) is not None:
-            return Counter(writes)[writes[-1]] <= known.count(writes[-1])
-        if (exists := path.exists()) and self._runtime.sender.rank == 0:
-            self._runtime.say(f"{path} is kept, since the run that saved may have written it")
+        course = self._point.course
+        is_new = course.writes is not None and Counter(writes)[writes[-1]] > course.writes.count(
+            writes[-1]
+        )
+        if is_new and not (course.is_closed and self._at_phase):
+            return False
+        if not self.is_rerun:
+            return True
+        # Nothing shows whether it held the state of that time, or only settings.
+        exists = path.exists()
+        if self._checkpoints.speaks:
+            what = "is kept as" if exists else f"is written at step {course.step}, later than"
+            self._runtime.say(f"{path} {what} an earlier run wrote it before this loop")
         return exists
 
     def is_again(self, phase: int) -> bool:
@@ -185,6 +220,10 @@ class Start:
     def check_nothing_is_left(self) -> None:
         """For a script that has ended, and has entered no loop."""
         course = self._point.course
+        if self.misfit:
+            raise RefusalError(
+                f"the checkpoint does not fit what this script tracks ({self.misfit})"
+            )
         if not (self.is_rerun or course.ending or course.step >= course.total):
             raise self.lost()
 
@@ -239,7 +278,9 @@ class Start:
         point, course = self._point, self._point.course
         shared = self._checkpoints.shared_after_origin(course.replicas)
         point.metrics = (course.shared if shared is None else shared) | point.metrics
-        point.is_to_stop |= course.is_to_stop and is_again and not course.ending
+        point.is_to_stop |= (
+            (course.is_to_stop or self._late.is_to_stop) and is_again and not course.ending
+        )
         course = point.course = replace(course, shared={}, is_to_stop=False)
         course.enter(position, is_again)
         course.replicas = self._runtime.job.dp
@@ -255,7 +296,7 @@ class Start:
         writer = self._agree(str(kept and kept.replica).encode())
         if self._all_say(is_due and writer == str(kept and kept.replica).encode()) and kept:
             self._point.numbers.resume = Resume(kept, self.is_rerun)
-        elif runtime.sender.rank == 0 and runtime.job.dp > 1:
+        elif self._checkpoints.speaks and runtime.job.dp > 1:
             runtime.say(f"the checkpoint has no record of step {course.step} to compare it with")
 
     def expect_update(self, updates: Updates) -> None:
@@ -275,7 +316,11 @@ class Start:
         if not (course.own and before != now and has_a_place):
             return
         # Only a stream can show that its data is divided as before, and may ask as it reads.
-        may_fit = not (self.knows_replicas or any(map(is_a_source, own.bare)))
+        loaders = (loader for each in own.bare for loader in dataloaders.within(each))
+        parts = {getattr(dataloaders.sampler_of(each), "num_replicas", 0) for each in loaders}
+        may_fit = not (
+            self.knows_replicas or not parts.isdisjoint({now, now * self._runtime.topology.shards})
+        )
         fits = may_fit and all(each.is_divided_as_before() for each in own.streams)
         if not fits or self.knows_replicas:
             raise RefusalError(
@@ -305,10 +350,20 @@ class Start:
             self._point.course.writes = None
 
     def _read_if_it_fits(self, file: BinaryIO) -> None:
-        with suppress(*_MISFITS):
-            if not self._point.state.read(file, is_final=False):
+        state, start, self.misfit = self._point.state, file.tell(), ""
+        try:
+            if not state.read(file, is_final=False):
                 self._loaded = self._digest()
             self._fits = True
+        except _MISFITS as error:
+            self.misfit = " ".join(str(error).split())
+            file.seek(start)
+            with suppress(ValueError):  # tensors that do fit have been read into, all the same
+                saved = set(snapshot.read_manifest(file).slots)
+                if saved >= {
+                    snapshot.Slot.of(path, each) for path, each in state.reusable().items()
+                }:
+                    self.misfit = ""
 
     def _digest(self) -> bytes:
         with self._point.whole_state():

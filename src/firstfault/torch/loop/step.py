@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable, Sequence
 from types import TracebackType
+from typing import Any
 
 import torch
 
@@ -10,6 +11,22 @@ class Interrupted(Exception):
     """This attempt has been dropped. `with step:` catches this; let it pass."""
 
     __module__ = "firstfault.torch"
+
+
+class _OfAWitness(tuple[int, ...]):
+    """The members of a step that this replica commits without being among them."""
+
+    step: "Step"
+
+    def index(self, replica: Any, *bounds: Any) -> int:
+        if replica != self.step.replica:
+            return super().index(replica, *bounds)
+        self.step.has_doubled = True
+        return 0
+
+    def __reduce__(self) -> tuple[type, tuple[list[int]]]:
+        """The script may keep it in its state, which must be plain."""
+        return tuple, (list(self),)
 
 
 class Step:
@@ -28,6 +45,8 @@ class Step:
         self._batch, self.batch_was_asked_for = batch, False
         self.shared: dict[str, float] = {}  # after `reduce`, the mean of each shared metric
         self.is_warm_up = False
+        self.replica: int | None = None  # its own, once it is decided
+        self.has_doubled = False  # it has taken a member's place for its own, so it shares nothing
         self.reduced = self.dropped = self.ended = self.committed = False
 
     @property
@@ -38,7 +57,10 @@ class Step:
 
     @property
     def members(self) -> tuple[int, ...]:
-        return tuple(self.batches)
+        if self.replica is None or self.replica in self.batches:
+            return tuple(self.batches)
+        (members := _OfAWitness(self.batches)).step = self
+        return members
 
     def reduce(self, buffers: Iterable[torch.Tensor] = ()) -> None:
         """Averages the gradients over the replicas, and returns once the step is decided.

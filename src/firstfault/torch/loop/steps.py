@@ -25,7 +25,7 @@ from firstfault.agent.core.contract import METRIC_PREFIX
 from firstfault.job.view import Checkpoint
 from firstfault.rank.driver import effects
 from firstfault.torch import skeleton
-from firstfault.torch.checkpoints.saving import Checkpoints
+from firstfault.torch.checkpoints.saving import Checkpoints, Late
 from firstfault.torch.checks import own_state
 from firstfault.torch.checks.clipping import Probes
 from firstfault.torch.checks.guards import Guards
@@ -35,12 +35,13 @@ from firstfault.torch.checks.updates import Update, Updates
 from firstfault.torch.loop.automatic import Automatic
 from firstfault.torch.loop.commit import CommitPoint
 from firstfault.torch.loop.course import FIRST_CHECKS, Ending
-from firstfault.torch.loop.exits import Exits
+from firstfault.torch.loop.exits import Exits, is_in_a_handler
 from firstfault.torch.loop.inputs import Inputs, Repeat
 from firstfault.torch.loop.step import Step
 from firstfault.torch.refusal import RefusalError, refusal_behind
 from firstfault.torch.state import digests, snapshot
 from firstfault.torch.state.randomness import Randomness
+from firstfault.torch.state.setup import parameters_of
 from firstfault.torch.transport.averaging import Average, Offer, Place
 from firstfault.torch.transport.runtime import Runtime
 
@@ -105,7 +106,8 @@ class Loop:
         self._repeat: Repeat | None = None  # that it is
         self._batch, self._randomness = 0, Randomness.now()  # the replica's own, at its top
         self._metrics: dict[str, float] = {}  # shared within it
-        self._asks = Ask(0)  # likewise
+        self._versions: list[int] | None = None  # of the weights, where the script may have left
+        self.is_altered = False  # by lines that ran after it had
         self._has_failed = False  # its block raised
         self._is_torn = False  # from an offer until its answer has been acted on in full
         self._first_step, self._attempts, self._began_s = point.course.step, 0, 0.0
@@ -122,6 +124,7 @@ class Loop:
         if last and not last.ended:
             raise RefusalError("put the body of the training loop inside `with step:`")
         self._finish_attempt()
+        self._versions = None
         self._updates.at_top(state)
         if last:
             self.guards.loaders.after_attempt(last.batch_was_asked_for)
@@ -136,7 +139,7 @@ class Loop:
             self._come_to_top(is_after_a_step=bool(last and last.committed))
         self._prepare_passes()
         self._runtime.position.begin_passes()
-        self._began_s, self._metrics, self._asks = time.monotonic(), {}, Ask(0)
+        self._began_s, self._metrics = time.monotonic(), {}
         self._step = self._deal()
         self._in_hand.begin()
         state.own.open()
@@ -171,7 +174,8 @@ class Loop:
         if is_after_a_step and (
             number % point.checkpoint_steps == 0 or number == point.course.save_at
         ):
-            self._checkpoints.note_waiting(self._driver.view, number, point.metrics)
+            late = Late(point.metrics, is_to_stop=point.is_to_stop)
+            self._checkpoints.note_waiting(self._driver.view, number, late)
         self._state.reshard()
         for order in self._runtime.take_orders(effects.Save):
             self.save(order.step, is_last=False)
@@ -255,14 +259,20 @@ class Loop:
         """What is shared between attempts waits for one that counts."""
         if self._is_open:
             self._metrics |= metrics
+        elif self._step and self._step.has_doubled:
+            return
         elif self._point.holds_state:  # a warm-up's lines have run on other weights
             self._point.metrics |= metrics
 
     def stop(self) -> None:
-        if self._is_open:
-            self._asks |= Ask.STOP
-        elif self._point.holds_state:
+        """It outlasts an attempt that does not count. A warm-up's reason is of other weights."""
+        if self._point.holds_state or is_in_a_handler():
             self._point.is_to_stop = True
+
+    def note_weights(self) -> None:
+        """The script may be leaving in a way that shows only later, after lines that follow."""
+        optimizers = self._state.optimizers
+        self._versions = [each._version for one in optimizers for each in parameters_of(one)]
 
     @property
     def _is_open(self) -> bool:
@@ -312,7 +322,7 @@ class Loop:
             self.objection = self.objection or self._in_hand.end(step.number)
             self._leftovers.check(step.number, self._batch, parameters)
         offer = self._offer(step, parameters, b"" if repeat else own)
-        asks = (Ask(0) if repeat else self._asks) | Ask.STOP * point.is_to_stop
+        asks = Ask.STOP * point.is_to_stop
         self._is_torn = True
         answer = point.offer(offer, asks | Ask.REFUSE * bool(self.objection))
         if not isinstance(answer, effects.Decided):
@@ -413,7 +423,7 @@ class Loop:
             average.put_back()
         self.guards.close_passes(counts=True)
         self._state.settle()
-        step.reduced = True
+        step.reduced, step.replica = True, self._runtime.replica
         drawn = {replica: each.randomness for replica, each in places.items() if each.randomness}
         update = Update(loop=course.loop, step=step.number, randomness=drawn, shared=step.shared)
         self._updates.reduced(self._state, update, is_saved)
@@ -423,7 +433,9 @@ class Loop:
         waited = {name for report in average.reports for name in report.place.waited}
         means = {name: step.shared[name] for name in waited}
         self._checkpoints.note_shared(view, step.number, means)
-        point.has_trained, point.metrics, point.is_to_stop = True, {}, False
+        point.has_trained, point.metrics = True, {}
+        if decided.flags:
+            point.is_to_stop = False
         if decided.flags & Ask.REFUSE:
             self.ending = "refused"
         elif decided.flags & Ask.STOP:
@@ -524,7 +536,7 @@ class Loop:
 
     # Leaving the loop.
 
-    def leave(self) -> bool:
+    def leave(self, ends_its_phase: bool = False) -> bool:
         """Returns whether all have left. If not, this rank is alone, and the rest train on."""
         runtime, point = self._runtime, self._point
         self._state.reshard()
@@ -542,13 +554,19 @@ class Loop:
         runtime.position.end_passes()
         self._checkpoints.wait()
         if was_in_step := point.holds_state:
-            own = {self.place.loop: self._state.own.close()} if self.ending == "refused" else None
-            self._checkpoints.note_waiting(self._driver.view, point.course.step, point.metrics, own)
+            own = {self.place.loop: self._state.own.close()} if self.ending == "refused" else {}
+            self._checkpoints.note_waiting(
+                self._driver.view, point.course.step, Late(point.metrics, own)
+            )
         runtime.position.move(state="running", between_steps=False)
         before = copy.copy(point.course)
         self._state.mark()
         point.pass_moment()
         point.course.ending = point.course.ending or self._how_it_ends()
+        point.course.is_closed = ends_its_phase and point.course.ending == "total"
+        if versions := self._versions:
+            self.note_weights()
+            self.is_altered = versions != self._versions and not point.course.is_closed
         have_left = point.leave(is_first=True)
         while have_left and not point.holds_state:  # that was the end of a loop that it skipped
             have_left = point.leave(is_first=True)
@@ -592,6 +610,12 @@ class Loop:
         is_spoiled = self._is_in_passes and state.passes_change_weights
         if is_spoiled or not (point.holds_state and point.course.step == step):
             return self._runtime.tell(self._driver.saved, step, False)
+        if self.is_altered:
+            return self._checkpoints.decline(
+                step,
+                "the script changed its weights before it showed that it had left its loop; leave "
+                "by job.stop(), or by a `break` from `for step in job.steps(...):` itself",
+            )
         with point.whole_state(), state.as_marked() if self._is_in_passes else nullcontext():
             state.check_plain()
             if path := state.not_finite():

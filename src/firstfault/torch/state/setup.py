@@ -32,6 +32,7 @@ class Setup:
         self._namesakes: list[tuple[object, dict[str, Any]]] = []  # which nothing tells apart
         self._counting: defaultdict[str, set[str]] = defaultdict(set)  # numbers that ever changed
         self._first: dict[int, bool] | None = None
+        self._first_groups: list[list[list[int]]] = []
         self._changed: set[int] = set()  # the places whose flags have ever differed from those
         self._loaded_flags: dict[int, bool] = {}  # from a checkpoint, as are the counts
         self._loaded_counts: dict[str, Any] = {}
@@ -45,7 +46,8 @@ class Setup:
     def note_first(self) -> None:
         """Where the script first comes to a loop or a phase."""
         if self._first is None:
-            self._first = self.whole()["requires_grad"]
+            whole = self.whole()
+            self._first, self._first_groups = whole["requires_grad"], whole["groups"]
 
     def note_flags(self, parameters: Sequence[torch.Tensor]) -> None:
         """Wherever the script may have changed them. A new process may run only some such lines."""
@@ -85,7 +87,7 @@ class Setup:
         self.note_flags(self._parameters())
         whole, changed = self.whole(), self._changed | self._loaded_flags.keys()
         flags = {place: flag for place, flag in whole["requires_grad"].items() if place in changed}
-        return whole | {"requires_grad": flags}
+        return whole | {"requires_grad": flags, "first groups": self._first_groups}
 
     def restore_early(self, saved: dict[str, Any]) -> None:
         """At `track`, after which the script may yet add groups, and build its schedulers."""
@@ -112,8 +114,13 @@ class Setup:
         for place, flag in saved["requires_grad"].items():
             if place < len(parameters):
                 parameters[place].requires_grad_(flag)
+        # A group that training did not add is missing only if the script now builds another.
+        built = zip(saved.get("first groups", ()), self._first_groups, strict=False)
+        is_built_alike = all(len(then) <= len(now) for then, now in built)
         for optimizer, wanted in zip(self._optimizers, saved["groups"], strict=False):
-            if all(place < len(parameters) for places in wanted for place in places):
+            if is_built_alike and all(
+                place < len(parameters) for places in wanted for place in places
+            ):
                 _regroup(optimizer, [[parameters[i] for i in each] for each in wanted], may_shrink)
 
     def _counts(self) -> dict[str, dict[str, Any]]:

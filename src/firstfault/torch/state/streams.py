@@ -125,7 +125,7 @@ class Stream:
         items: list[Any] = []
         while len(items) < self._last_count and not self._is_steered:
             if len(self._held) == len(items):
-                self._held.append(self._read())
+                self._read_ahead()
                 if len(self._held) == self._last_count:
                     self._note_state(self._held)
             items.append(self._held[len(items)].item)
@@ -155,7 +155,7 @@ class Stream:
             return False
         self._counted = place._replace(state=None, latest=None, skip=place.read)
         try:
-            self._held.append(self._read())
+            self._read_ahead()
         except RefusalError:
             return False
         return True
@@ -204,6 +204,11 @@ class Stream:
             with self._own_randomness():
                 self._pass.note_state()
             reads[-1] = reads[-1]._replace(place=self._pass.place)
+
+    def _read_ahead(self) -> None:
+        """The source may fill the same buffer with its next item."""
+        read = self._read()
+        self._held.append(read._replace(item=_copy_of(read.item)))
 
     def _read(self) -> _Read:
         found = self._pass.ordering if self._pass else Ordering(self.source)

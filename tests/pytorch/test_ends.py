@@ -1,0 +1,177 @@
+"""The lines around a loop, and reruns of a changed script: nothing is done twice, or lost."""
+
+import pytest
+
+from tests.run.conftest import needs_torch
+
+pytestmark = [pytest.mark.job, needs_torch]
+
+
+def test_a_second_loop_of_plain_calls_is_refused_as_one_of_steps_is(job):
+    text = """
+        job.track(model, optimizer)
+        for total in (2, 4):
+            while step := job.begin(total):
+                job.reduce(step) and job.end(step)
+    """
+    done = job(text, hosts=1)
+    assert done.status == 1 and "second loop outside job.phases" in done.output
+
+
+def test_a_phase_that_a_rerun_has_cut_short_does_not_open_again(job):
+    text = """
+        job.track(model, optimizer, counts)
+        for total in job.phases(eval(sys.argv[1])):
+            counts.whole += 1
+            for step in job.steps(total):
+                with step:
+                    train(step)
+        note(opened=counts.whole)
+    """
+    job(text, "[3]", hosts=1)
+    assert job(text, "[2, 4]", hosts=1).notes[-1]["opened"] == 2
+
+
+@pytest.mark.parametrize("when", ["before", "after"])
+def test_a_restart_that_leaves_out_an_ended_loop_runs_its_phases_lines_once(job, when):
+    text = """
+        job.track(model, optimizer, counts)
+        for total in job.phases([2, 4]):
+            counts.whole += sys.argv[1] == "before"
+            if (total, job.generation) == (4, 0):
+                await_checkpoint(2), die_once()
+            if job.step < total:
+                while (job.step < total or sys.argv[1] == "before") and (step := job.begin(total)):
+                    job.reduce(step) and job.end(step)
+            counts.whole += sys.argv[1] == "after"
+        note(phases=counts.whole)
+    """
+    done = job(text, when, hosts=1)
+    assert (done.status, done.notes[-1]["phases"]) == (0, 2)
+
+
+def test_no_checkpoint_holds_what_the_lines_after_its_loop_did_to_the_weights(job, tmp_path):
+    text = """
+        import itertools
+        job.track(model, optimizer)
+        for step in itertools.islice(job.steps(99), 12):
+            with step:
+                train(step)
+        model.weight.detach().round_()
+    """
+    done = job(text, hosts=1)
+    assert done.status == 1 and "before it showed that it had left its loop" in done.output
+    assert [each.parent.name for each in tmp_path.glob("checkpoints/*/*/shard-0")] == ["step-10"]
+
+
+def test_a_run_with_no_loop_exports_no_model_that_its_checkpoint_does_not_fit(job, tmp_path):
+    text = """
+        job.track(torch.nn.Sequential(model) if sys.argv[1] == "trains" else model, optimizer)
+        for step in job.steps(1) if sys.argv[1] == "trains" else ():
+            with step:
+                train(step)
+        job.write("model", lambda file: file.write(sys.argv[1].encode()))
+    """
+    assert [job(text, role, hosts=1).status for role in ("trains", "exports")] == [0, 1]
+    assert (tmp_path / "model").read_text() == "trains"
+
+
+def test_a_rerun_that_trains_nothing_claims_nothing_and_says_what_it_does_not_write(job, tmp_path):
+    text = """
+        job.track(model, optimizer)
+        job.write("kept", print), job.write("moved", print)
+        for step in job.steps(int(sys.argv[1])):
+            with step:
+                train(step)
+        job.write("model", print)
+    """
+    job(text, 2, hosts=1), (tmp_path / "moved").unlink()
+    assert "kept is kept" in job(text, 2, hosts=1).output and (tmp_path / "moved").exists()
+    assert not (tmp_path / "checkpoints/lineage-1/claim").exists()
+    assert "model is not written" in job(text, 1, hosts=1).output
+
+
+def test_a_rerun_with_another_batch_size_or_fewer_groups_is_refused(job):
+    text = """
+        groups = [{"params": each} for each in model.parameters()][: int(sys.argv[2])]
+        sampler = job.sampler(99, int(sys.argv[1]))
+        job.track(model, torch.optim.SGD(groups, 0.1))
+        for step in job.steps(job.step + 2):
+            with step:
+                sampler[step.batch], train(step)
+    """
+    assert job(text, 4, 2, hosts=1).status == 0
+    assert "RefusalError: the checkpoint counts batches of 4" in job(text, 6, 2, hosts=1).output
+    assert "does not fit what this script tracks" in job(text, 4, 1, hosts=1).output
+
+
+def test_a_stop_outlasts_an_attempt_that_does_not_count(job):
+    done = job("""
+        job.track(model, optimizer)
+        for attempt, step in enumerate(job.steps(5)):
+            with step:
+                job.stop() if attempt == 0 else None
+                train(step)
+        note()
+    """)
+    assert (done.status, done.notes[-1]["step"]) == (0, 1)
+
+
+def test_a_stop_by_a_replica_that_does_not_save_outlasts_a_restart(job):
+    text = """
+        job.track(model, optimizer)
+        for step in job.steps(15):
+            with step:
+                if step.number == 10 and not job.generation:
+                    open(f"ready-{job.replica}", "w").close()
+                    await_file("ready-1"), await_checkpoint(10), die_once()
+                train(step)
+            if step.committed and (job.step, job.replica) == (10, 1):
+                job.stop()
+        note()
+    """
+    done = job(text, flags=["--no-sit-out"])
+    assert (done.status, done.notes[-1]["step"]) == (0, 11)
+
+
+MEAN = """
+    job.track(model, optimizer)
+    for epoch in job.phases(range(1, int(sys.argv[1]) + 1)):
+        losses = []
+        for step in job.steps(epoch):
+            with step:
+                train(step)
+            losses.append(1)
+        print(sum(losses) / len(losses))
+"""
+
+
+@pytest.mark.xfail(strict=True, reason="it runs the lines after a loop that it has not trained")
+def test_a_rerun_from_an_epochs_end_can_print_that_epochs_mean_loss(job):
+    assert [job(MEAN, epochs, hosts=1, flags=["--max-restarts=0"]).status for epochs in (1, 2)] == [0, 0]  # fmt: skip
+
+
+BREAKS = """
+    job.track(model, optimizer)
+    for step in job.steps(99):
+        with step:
+            if (step.number, job.replica) == (11, 1):
+                die_once()
+            train(step)
+        if step.committed and job.step == 12:
+            break
+    if job.replicas == 1:
+        await_checkpoint(12), die_once()
+    note(after=True)
+"""
+
+
+@pytest.mark.xfail(strict=True, reason="the ledger does not know how a checkpoint's loop ended")
+def test_a_restart_after_a_break_loads_the_checkpoint_that_its_plan_names(job):
+    done = job(BREAKS, hosts=1)
+    assert ("of step 12" in done.told("Plan")[0]) == ("/step-12" in done.output)
+
+
+@pytest.mark.xfail(strict=True, reason="those lines may read what the line before the break set")
+def test_a_replacement_that_missed_a_break_runs_the_lines_after_it(job):
+    assert sum("after" in note for note in job(BREAKS).notes) == 2
