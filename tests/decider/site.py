@@ -70,7 +70,7 @@ class Site(Script):
         )
         self._decider.on_batch(seal([event]), self._now())
 
-    def die(self, host, cause="killed", signature="signal 9", **position):
+    def die(self, host, cause="killed", signature="signal 9", kind="", **position):
         rank, view = self.state.places[host], self.state.view
         self._scene.view, generation = view, view.generation(rank // self.job.pp)
         event = self._scene.fault(
@@ -85,6 +85,7 @@ class Site(Script):
         self._reported[host] = event.seq
         self.dead.add((host, generation))
         event = replace(event, host=host, epoch=view.epoch, slot=self.state.slot)
+        event = replace(event, kind=kind, wall_ns=self._now().wall_ns) if kind else event
         self._decider.on_batch(seal([event]), self._now())
 
     def first_orders(self, host):

@@ -101,3 +101,14 @@ def test_a_rank_that_died_of_an_echo_waits_for_no_verdict(is_an_echo):
     site.dead.add(("h3", site.state.view.generation(1)))
     site.wait(8)
     assert [plan.replicas for plan in site.state.plans] == [(0,), (1,)][: 1 + is_an_echo]
+
+
+def test_a_rank_that_dies_of_a_link_after_the_dead_gpus_plan_restarts_with_nobody_blamed():
+    site = Site.training(spares=6)
+    site.post("h0", by_agent=True)
+    site.wait(2)
+    assert [plan.replicas for plan in site.state.plans] == [(0,)]
+    site.die("h2", "device", kind="nvlink_error")
+    site.wait(8)
+    assert [each.verdict.hosts for each in site.state.incidents] == [("h0",), ()]
+    assert (site.state.plans[1].replicas, site.state.plans[1].moves) == ((1,), {})

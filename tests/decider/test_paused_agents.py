@@ -34,5 +34,5 @@ def test_it_is_up_while_another_host_keeps_its_replica_out(kernels_up, troubled,
     site.wait(2)
     site.choose(records.SitOut((2,), "it has gone silent", hosts=("h5",)))
     silences = decider._investigation._silences
-    (silence,) = silences.describe({"h5": 2.0}, [troubled, ("h5",)], site._now_s)
+    (silence,) = silences.describe({"h5": 2.0}, [troubled, ("h5",)], site._now())
     assert silence.served == is_up

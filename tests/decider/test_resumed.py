@@ -37,3 +37,19 @@ def test_the_others_training_does_not_show_that_a_replacement_has_moved():
 
     assert closing(still_s=60.0) is None and roster.motion.moved_at_s > since_s
     assert closing(still_s=0.0) == records.Dismiss((2,))
+
+
+def test_a_new_coordinator_does_not_take_a_lack_of_probes_for_the_end_of_a_cut():
+    site = Site.training()
+    site.break_gpu("h2")
+    ends = ("h0", site.state.view.holder(site.job, 2))  # a donor, and the joiner that it serves
+    finding = Finding("dead_path", "ambiguous", ends, (), "the path is dead", (), trouble="cut")
+    verdict = Verdict("ambiguous", ends, (), finding.summary, (finding,), (), 5)
+    site.choose(records.Ruling(verdict, bundles.encode(Scene().bundle()), held="it may resume"))
+    holds = Holds(site.state, site._decider._roster)
+    for _ in range(50):
+        site._now_s += 0.1
+        for host in site._hosts:
+            site._decider.on_heartbeat(host, site._beat(host), site._now())
+        holds.look(None, site._now_s)
+    assert holds.closing(site._now_s) is None

@@ -16,17 +16,8 @@ from firstfault.sim.virtual.run import run
 from tests.virtual.scenes import fault, outcome_of, scene
 
 REGRESSIONS = Path(__file__).parent / "regressions"
-# A known issue: each is named after the deadline. One that is named in time must leave this list.
-NAMED_LATE = {
-    "first-stage-of-a-lone-pipeline-hangs",
-    "gpu-dies-as-it-waits-for-a-dead-host",
-    "gpu-dies-as-it-waits-for-a-hung-rank",
-    "hang-and-then-a-crash-of-its-host",
-    "hang-behind-a-storage-stall",
-    "hang-in-a-restart-with-long-pauses",
-    "mismatch-in-a-storage-stall",
-    "rack-dark-after-a-hang-there",
-}
+# Known issues: each has one fault that is named after the deadline, and no later than this.
+NAMED_LATE_S = {}
 
 
 def violations_of(path):
@@ -98,8 +89,11 @@ def test_a_one_host_replica_that_hangs_while_it_heals_is_not_restarted_for_ever(
 @pytest.mark.parametrize("path", sorted(REGRESSIONS.glob("*.toml")), ids=lambda path: path.stem)
 def test_a_drawn_run_that_once_failed(path):
     result = score("attribution", path.stem, read_toml(path))
+    if path.stem in NAMED_LATE_S:
+        assert [text.partition(":")[0] for text in result.violations] == ["deadline"]
+        assert DEADLINE_S < result.slowest_s <= NAMED_LATE_S[path.stem]
+        pytest.xfail("a known issue")
     assert result.violations == []
-    assert (result.slowest_naming_s > DEADLINE_S) == (path.stem in NAMED_LATE)
 
 
 def test_a_suspicion_that_comes_to_nothing_does_not_keep_a_replica_out_for_ever(monkeypatch):

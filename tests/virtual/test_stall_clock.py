@@ -32,9 +32,8 @@ def test_a_root_is_named_by_fifty_seconds_and_swapped_no_sooner_than_the_stall_l
 @pytest.mark.parametrize("elastic", [True, False])
 def test_a_hang_whose_host_then_dies_is_one_stall(elastic):
     faults = fault("gpu_hang", "h3", at_s=5.0), fault("host_crash", "h3", at_s=40.0)
-    first, second = play(*faults, duration_s=100, elastic=elastic).verdicts
-    assert (first.outcome, first.closed) == ("unattributed", "replaced") and first.at_s <= 5 + 50
-    assert second.hosts == ["h3"]
+    (verdict,) = play(*faults, duration_s=100, elastic=elastic).verdicts
+    assert verdict.hosts == ["h3"] and verdict.at_s <= 5 + 50
 
 
 def test_a_stop_that_ends_between_its_verdict_and_the_stall_limit_costs_nothing():

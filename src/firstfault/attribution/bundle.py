@@ -15,7 +15,7 @@ from firstfault.job.spec import MAX_RANKS, MAX_STALL_LIMIT_S, Job
 from firstfault.job.view import View
 
 FORMAT = 1
-RULES_VERSION = 7
+RULES_VERSION = 8
 FIRST_CERTIFIED_RULES = 3
 MAX_BUNDLE_BYTES = 1 << 30
 UNTIMED_S = MAX_STALL_LIMIT_S  # no stall limit is longer
@@ -45,6 +45,9 @@ class Silence(Struct, frozen=True, order=True, array_like=True):
     # Of a host that is up, from that same report. What they had done or reached stays so.
     last: tuple[Position, ...] = ()
     kernel_answers: bool = False  # so it may be only its agent that has stalled
+    # If it was never heard: since its replica sat out for its silence, by two wall clocks.
+    out_s: float = 0.0
+    has_answered: bool = False  # a probe, since its last heartbeat
 
 
 HANG, MISMATCH = "hang", "mismatch"  # the signature of every one
@@ -111,6 +114,8 @@ class Bundle(Struct, frozen=True, kw_only=True):
     lost: Lost | None = None  # if set, the verdict is about these comparisons alone
     # By circle: how long each stall has lasted that has come to its deadline with no verdict.
     overdue_s: dict[int, float] = {}
+    # Fatal records that have had their plans, if a rank has since died of its device's error.
+    answered: tuple[Event, ...] = ()
 
     def contents(self) -> dict[str, Event]:
         """Every event that a verdict on this bundle could cite, by id."""

@@ -58,6 +58,13 @@ class Case:
     def unexplained(self) -> bool:
         return not self.drafts and not self.leads
 
+    def has_a_root(self, circle: int) -> bool:
+        """Whether a draft or a fault is there. One elsewhere, as on a spare, explains nothing."""
+        facts = self.facts
+        places = [each.hosts or facts.hosts(each.ranks) for each in self.drafts]
+        places += [(event.host,) for event in self.open_faults]
+        return any(not hosts or circle in facts.circles(hosts) for hosts in places)
+
     @cached_property
     def timed_out(self) -> bool:
         """Whether a rank of the view has given up, or has waited for its group's whole time-out."""

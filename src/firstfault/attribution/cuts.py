@@ -12,10 +12,10 @@ from firstfault.attribution.case import MAX_AMBIGUOUS_HOSTS, Case, name_hosts
 from firstfault.attribution.facts import TRAINING, lone_donor
 from firstfault.attribution.reach import WITNESSES_NEEDED
 from firstfault.attribution.results import NOBODY, Draft, Lead, Need, Results
-from firstfault.attribution.sides import Side, Sides
+from firstfault.attribution.sides import Side, Sides, hubs_of
 from firstfault.attribution.unreachable import absent, is_needed, probe_link, stuck_between
 from firstfault.attribution.verdict import Link, Proof
-from firstfault.evidence.positions import REFUSAL_GAP_S, Probe
+from firstfault.evidence.positions import REFUSAL_GAP_S, Probe, Resending
 from firstfault.job.spec import MAX_SETTLING_S
 
 MAX_PROBERS = 256  # ranks, of a large group that waits for a few hosts
@@ -198,21 +198,50 @@ def stuck_connections(case: Case) -> Results:
     facts, reach = case.facts, case.reach
     stuck = [(h, each) for h, s in facts.snapshots.items() for each in s.resending if each.stuck_s]
     known = {host for hosts, _ in case.open_ends() for host in hosts} if stuck else set()
-    judged: set[tuple[str, ...]] = set()
+    paths: dict[tuple[str, ...], tuple[str, Resending]] = {}  # each with its longest stuck sender
     for host, to in sorted(stuck, key=lambda each: (-each[1].stuck_s, each[0])):
-        ends = tuple(sorted((host, to.host)))
-        if ends in judged or not (known.isdisjoint(ends) and stuck_between(case, *ends)):
+        if known.isdisjoint(ends := tuple(sorted((host, to.host)))):
+            paths.setdefault(ends, (host, to))
+    hubs, named = hubs_of(ends for ends in paths if all(map(facts.is_running, ends))), set[str]()
+    for ends, (host, to) in paths.items():
+        hub = next((end for end in ends if end in hubs), "")
+        if hub in named or not (stuck_between(case, *ends) or facts.is_healing(hub)):
             continue
-        judged.add(ends)
         open_s = reach.open_s(*ends) if reach.is_clear(*ends) else 0.0
         was_cut = not {*ends}.isdisjoint(reach.recovering)
         was_cut |= not rules_out_a_cut(open_s, to.stuck_s)
         text = f"nothing that ranks on {host} send to {to.host} arrives"
         yield Need(ages=[host], probers=ends, targets=ends)
         if was_cut or not facts.past_limit(to.stuck_s):
-            yield Lead((), text, ends, to.stuck_s)
+            yield Lead((), text, (hub,) if hub else ends, to.stuck_s)
+        elif hub:
+            named.add(hub)
+            yield _dead_adapter(case, hub, [each for path, each in paths.items() if hub in path])
         else:
             yield _dead_path(case, host, to.host, to.stuck_s, f"{text}, though probes do")
+
+
+def _dead_adapter(case: Case, hub: str, stuck: list[tuple[str, Resending]]) -> Draft:
+    facts, window_s = case.facts, stuck[0][1].stuck_s
+    peers = sorted({end for host, to in stuck for end in (host, to.host)} - {hub})
+    events, text = (
+        facts.cite(*sorted({host for host, _ in stuck})),
+        "nothing that {} sends to {} arrives",
+    )
+    return Draft(
+        rule="dead_paths",
+        trouble="cut",
+        summary=f"the job's traffic does not pass between {hub} and any of {name_hosts(peers)}, "
+        "though probes do",
+        hosts=(hub,),
+        proof=Proof("paths", window_s, facts.timing.stall_limit_s, events),
+        links=[
+            Link("probe", host, text.format(host, to.host), facts.cite(host), on_host=to.host)
+            for host, to in stuck[: WITNESSES_NEEDED + 1]
+        ],
+        sinks=stuck_between(case, hub),
+        check=f"Check the adapter of {hub}, its MTU and its firewall.",
+    )
 
 
 def _dead_path(case: Case, near: str, far: str, window_s: float, text: str) -> Draft:

@@ -13,6 +13,12 @@ def answers(facts: Facts, circle: int) -> bool:
     return any(_concerns(facts, each, {circle}) for each in facts.bundle.ruled)
 
 
+def unnamed(facts: Facts) -> set[int]:
+    """The circles whose stall has an open verdict that only says that no root is known."""
+    rootless = (each for each in facts.bundle.ruled if each.rule == "no_root")
+    return set[int]().union(*(facts.circles(each.among) or {TRAINING} for each in rootless))
+
+
 def confirms(draft: Draft, early: Finding | Ruled) -> bool:
     """Whether it finds the same kind of thing, so that the early verdict can stand for it."""
     is_alike = (draft.outcome, draft.trouble) == (early.outcome, early.trouble)
@@ -23,7 +29,7 @@ def is_repeated(facts: Facts, draft: Draft) -> bool:
     """A held verdict stands for its finding, unless harder evidence has come since."""
     if draft.may_resume and draft.ranks and not draft.hosts:
         # Ranks that were named one by one look alike again whenever their control is out of sight.
-        named = {host for ruled in facts.ruled for host in ruled.hosts}
+        named = {host for ruled in facts.bundle.ruled for host in ruled.hosts}
         if named.issuperset(facts.hosts(draft.ranks)):
             return True
     standing = [each for each in facts.bundle.ruled if _stands_for(facts, each, draft)]

@@ -61,6 +61,17 @@ class Reach:
         unplugged = (host for host, each in snapshots.items() if each.port_down_s is not None)
         return {h for h in (*unplugged, *self.probes) if not (self.responds(h) or self.is_mute(h))}
 
+    @cached_property
+    def may_be_off(self) -> set[str]:
+        """Those of them that run ranks, and the silent ones that have yet to be probed."""
+        facts = self._facts
+        silent = (
+            host
+            for host, each in facts.silences.items()
+            if not (each.kernel_answers or each.served or host in self.probes)
+        )
+        return set(filter(facts.is_running, self.doubted.union(silent)))
+
     def is_up(self, host: str) -> bool:
         """Whether a host that the coordinators do not hear is known to run all the same."""
         return self.responds(host) or self._facts.silences[host].served

@@ -21,6 +21,7 @@ from firstfault.evidence.positions import Position
 MOMENT_S = 0.25  # for the records of deaths that came together; a settle time if no twin is ahead
 MAX_RECORDS_SHOWN = 3
 LINK_MOMENT_S = 1.0  # for the record of the GPU at a failed link's other end
+VICTIMS_S = 10.0  # beyond a step, for a linked rank to end, and for two hosts' clocks to differ
 MIN_KILLED_ALIKE_HOSTS = 3  # two hosts do run out of memory, or get killed, together
 
 _TROUBLE: dict[str, Trouble] = {
@@ -57,14 +58,16 @@ def fatal_records(case: Case) -> Results:
 
 def deaths(case: Case) -> Results:
     """Runs after the other first-hand proofs, since their trouble can keep every control away."""
-    # A dead device takes down the ranks of its whole NVLink domain, each in the same words.
-    explained = any(event.is_fatal_record for event in case.open_faults)
-    for cause in ("killed", "exception") if explained else ("device", "killed", "exception"):
+    for cause in ("device", "killed", "exception"):
         alike: dict[str, list[Event]] = {}
-        for event in _caused_by(case, cause):
+        for event in (each for each in _caused_by(case, cause) if not each.is_fatal_record):
             signature = event.fault.signature if event.fault else ""
             alike.setdefault(signature or event.kind, []).append(event)
         for signature, events in alike.items():
+            if cause == "device":
+                yield from _victims_left_over(case, events)
+                records = (*case.open_faults, *case.facts.bundle.answered)
+                events = [each for each in events if not _killer(case, each, events, records)]
             ranks = sorted({rank for event in events for rank in _ranks(case, event)})
             is_known = cause == "exception" and signature in case.facts.bundle.shared
             if is_known or _is_shared(case, cause, ranks):
@@ -76,6 +79,45 @@ def deaths(case: Case) -> Results:
             for event in events:
                 if event.host not in case.blamed:
                     yield from _judge_death(case, event, cause)
+
+
+def _killer(
+    case: Case, death: Event, alike: Sequence[Event], records: Iterable[Event]
+) -> Event | None:
+    """A dead device takes down the ranks of its NVLink domain, soon after and in the same words."""
+    facts, is_a_links = case.facts, death.kind == LINK_ERROR
+    reach_ns = (facts.timing.step_s + VICTIMS_S) * 1e9
+    replica = facts.topology.replica(_ranks(case, death)[0])
+    for record in (each for each in records if each.is_fatal_record):
+        place = facts.places.get(record.host)
+        is_beside = place is not None and replica in facts.replicas_at(place)
+        is_linked = is_beside or is_a_links or any(each.host != death.host for each in alike)
+        at = position_in(death, _ranks(case, death)[0])
+        ran_then = not at or at.generation <= record.epoch or record in case.open_faults
+        is_soon = abs(death.wall_ns - record.wall_ns) <= reach_ns
+        if ran_then and ((is_linked and is_soon) or (is_beside and is_a_links)):
+            return record
+    return None
+
+
+def _victims_left_over(case: Case, deaths: Sequence[Event]) -> Results:
+    """Those that died after the dead device's plan was made need a plan of their own."""
+    left = [each for each in deaths if not _killer(case, each, deaths, case.open_faults)]
+    killers = ((each, _killer(case, each, deaths, case.facts.bundle.answered)) for each in left)
+    if not (victims := [(each, record) for each, record in killers if record]):
+        return
+    ranks = sorted({rank for each, _ in victims for rank in _ranks(case, each)})
+    first, record = victims[0]
+    yield Draft(
+        rule="linked_error",
+        trouble="raised",
+        outcome="unattributed",
+        summary=f"{name_ranks(ranks)} died after the fatal hardware error on {record.host}",
+        ranks=tuple(ranks),
+        proof=NOBODY,
+        links=[Link("record", first.host, first.text, (first.id,))],
+        check=f"A dead GPU fails those that are linked to it. Only {record.host} needs a look.",
+    )
 
 
 def _judge_shared(case: Case, events: Sequence[Event], ranks: list[int], cause: str) -> Results:

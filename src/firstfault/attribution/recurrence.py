@@ -51,15 +51,40 @@ def failure_of(facts: Facts, event: Event) -> Failure | None:
 
 def job_error(case: Case) -> Results:
     facts, drafts = case.facts, dict[str, Draft]()
-    for event in facts.faults:
-        failure = failure_of(facts, event)
+    failures = [failure_of(facts, event) for event in facts.faults]
+    joiners = [each for each in failures if each and each.healing and each.step]
+    for event, failure in zip(facts.faults, failures, strict=True):
         if failure and failure.signature not in drafts:
             record = Link("record", event.host, event.text, (event.id,))
-            draft = _came_back(facts, failure, record)
+            draft = _came_back(facts, failure, record) or _with_a_witness(joiners, failure, record)
             drafts |= {failure.signature: draft} if draft else {}
     case.open_faults = [e for e in facts.faults if e.fault and e.fault.signature not in drafts]
     for draft in drafts.values():
         yield draft
+
+
+def _with_a_witness(joiners: list[Failure], failure: Failure, evidence: Link) -> Draft | None:
+    """For a twin that has died with the replacement that repeated its batch."""
+    if not (witness := next((x for x in joiners if _ran_one_batch(x, failure)), None)):
+        return None
+    return Draft(
+        rule="recurring_error",
+        trouble="recurring",
+        outcome="unattributed",
+        summary=f"the same error came on {witness.host}, {failure.host}, and both ran one batch, "
+        f"so the cause is the job's code, data or storage: {evidence.text[:MAX_QUOTED_CHARS]}",
+        ranks=(witness.rank, failure.rank),
+        proof=NOBODY,
+        links=[evidence],
+        check=f"No host is at fault. Check the data and code of step {failure.step}.",
+        failure=replace(failure, repeats=2),  # each counts, so that no third replica is given it
+    )
+
+
+def _ran_one_batch(one: Failure, other: Failure) -> bool:
+    """A replacement's first step repeats a twin's batch, as its witness."""
+    is_alike = (one.signature, one.step) == (other.signature, other.step)
+    return is_alike and one.raised and one.step > 0 and one.healing != other.healing
 
 
 def unless_recurring(facts: Facts, hung: Draft, at: Position, signature: str = HANG) -> Draft:
@@ -128,7 +153,9 @@ def _alike(facts: Facts, failure: Failure) -> list[Precedent]:
         each
         for each in facts.bundle.precedents
         if each.failure.signature == failure.signature
-        and (not each.this_job or each.failure.view < failure.view)
+        if not each.this_job
+        or each.failure.view < failure.view
+        or _ran_one_batch(each.failure, failure)
     ]
 
 

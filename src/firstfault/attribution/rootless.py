@@ -16,7 +16,9 @@ MAX_WAIT_S = 55.0  # or this long, if a time-out has passed or a rank is lost
 
 def failed_job(case: Case) -> Results:
     """Ranks can all end as victims, as when a connection is reset."""
-    if (failure := case.facts.bundle.failure) and not case.drafts:
+    facts = case.facts
+    is_answered = any(not each.hosts or facts.circles(each.hosts) for each in case.drafts)
+    if (failure := facts.bundle.failure) and not is_answered:
         yield Draft(
             rule="no_root",
             outcome="unattributed",
@@ -30,12 +32,11 @@ def failed_job(case: Case) -> Results:
 
 def no_root(case: Case) -> Results:
     facts, timing = case.facts, case.facts.timing
-    if case.drafts or case.open_faults:  # a death has its own verdict within the minute
+    if case.has_a_root(TRAINING):  # a death has its own verdict within the minute
         return
     yield from _ask_for_missing_reports(case)
     stalled_s = facts.bundle.stalled_s
-    has_begun = facts.job.elastic or case.graph.nodes or any(p.enqueued for p in case.graph.idle)
-    if not stalled_s or not has_begun or case.graph.is_winding_down():
+    if not stalled_s or not _has_begun(case) or case.graph.is_winding_down():
         return
     waiters = (waiter for node in case.graph.nodes for waiter in node.unordered)
     timeout_s = min(map(facts.timeout_s, waiters), default=timing.collective_timeout_s)
@@ -72,7 +73,8 @@ def overdue(case: Case, circles: set[int]) -> Iterator[Draft]:
     """
     bundle, leads = case.facts.bundle, case.leads_by_circle()
     is_stuck = TRAINING in leads or bundle.stalled_s > case.facts.timing.settle_s
-    if TRAINING in circles and is_stuck:
+    is_suspected = any(lead.hosts for lead in leads.get(TRAINING, ()))
+    if TRAINING in circles and is_stuck and (is_suspected or _has_begun(case)):
         ours = leads.get(TRAINING, [])
         yield _held_up("the job has", bundle.overdue_s[TRAINING], ours, MAX_AMBIGUOUS_HOSTS)
     out = sorted(leads.keys() - {TRAINING})
@@ -85,6 +87,12 @@ def overdue(case: Case, circles: set[int]) -> Iterator[Draft]:
     for circle in due:
         who = f"replica {circle} has"
         yield _held_up(who, bundle.overdue_s[circle], leads[circle], len(case.facts.places))
+
+
+def _has_begun(case: Case) -> bool:
+    """A script that has yet to communicate may never do so, and nothing waits for it."""
+    graph = case.graph
+    return bool(case.facts.job.elastic or graph.nodes or any(each.enqueued for each in graph.idle))
 
 
 def _held_up(who: str, for_s: float, leads: Sequence[Lead], most_hosts: int) -> Draft:

@@ -94,12 +94,13 @@ def _at_the_deadline(case: Case) -> Verdict | None:
     """A stall gets the proof that is all but complete, or else a verdict that names nobody."""
     facts = case.facts
     circles = {each for each in facts.bundle.overdue_s if not earlier.answers(facts, each)}
-    if not circles:
+    if not (due := circles | earlier.unnamed(facts)):
         return None
     hurried = examine(facts.bundle, hurried=True)
-    is_ours = any(not circles.isdisjoint(earlier.circles_of(facts, x)) for x in hurried.drafts)
+    drafts = [each for each in hurried.drafts if circles or each.hosts]
+    is_ours = any(not due.isdisjoint(earlier.circles_of(facts, each)) for each in drafts)
     # One outage can hold up several circles, whose clocks began a moment apart.
-    early = [replace(each, early=True) for each in hurried.drafts if is_ours]
+    early = [replace(each, early=True) for each in drafts if is_ours]
     if verdict := _strongest(hurried, early):
         return verdict
     return _strongest(case, list(rootless.overdue(case, circles)))

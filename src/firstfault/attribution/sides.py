@@ -6,11 +6,20 @@ or to be reached by them. A cut encloses the hosts on both sides of it, so that 
 is, and not yet which side has lost the job's network.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Sequence
 
 from firstfault.attribution.reach import WITNESSES_NEEDED, Reach
 
 Side = frozenset[str]
+
+
+def hubs_of(paths: Iterable[Sequence[str]]) -> set[str]:
+    """The hosts with several dead paths, none of whose other ends has any other."""
+    distinct = {frozenset(ends) for ends in paths}
+    count = Counter(host for ends in distinct for host in ends)
+    shared = {host for host, times in count.items() if times >= WITNESSES_NEEDED}
+    return shared.difference(*(ends for ends in distinct if ends <= shared))
 
 
 class Sides:

@@ -14,6 +14,7 @@ from firstfault.attribution.bundle import Silence
 from firstfault.attribution.case import Case, name_hosts, outcome_for
 from firstfault.attribution.facts import TRAINING
 from firstfault.attribution.graph import Node
+from firstfault.attribution.reach import STAND_IN_S
 from firstfault.attribution.results import Draft, Lead, Need, Results
 from firstfault.attribution.unreachable import absent, is_needed, probe_link
 from firstfault.attribution.unseen import other_suspects
@@ -31,6 +32,7 @@ class _Absence(NamedTuple):
     unheard_s: float = 0.0  # by the coordinators' clocks, given that probes fail too
     agreed_s: float = 0.0  # by two clocks of three, which a plan needs
     timed_by: tuple[str, ...] = ()  # the hosts whose waits went into these
+    dated_s: float = 0.0  # by its last report, the ledger or the waits for it. No plan goes by this
 
 
 def silent_hosts(case: Case) -> Results:
@@ -39,7 +41,7 @@ def silent_hosts(case: Case) -> Results:
     absences = {host: _timed(case, host) for host in silent if host not in case.blamed}
     yield Need(ages=[host for each in absences.values() for host in each.timed_by])
     windows_s = {
-        host: each.unheard_s if facts.is_hurried else each.agreed_s
+        host: max(each.unheard_s, each.dated_s) if facts.is_hurried else each.agreed_s
         for host, each in absences.items()
     }
     due = [host for host, window_s in windows_s.items() if facts.past_limit(window_s)]
@@ -52,6 +54,7 @@ def silent_hosts(case: Case) -> Results:
         silence = facts.silences[host]  # it may be older than it looks, or follow a stall there
         age_s = inf if silence.never_heard or silence.idle_ranks else silence.unheard_s or inf
         lasted_s = min(silence.for_s, absences[host].unheard_s + timing.unseen_s)
+        lasted_s = max(lasted_s, absences[host].dated_s)
         yield Lead((host,), "it has gone silent", lasted_s=lasted_s, age_s=age_s)
     doubts = {host: _one_of_several(case, host) for host in due}
     yield from filter(None, doubts.values())
@@ -152,7 +155,28 @@ def _timed(case: Case, host: str) -> _Absence:
         max(min(each, missed_s), silence.unplugged_s)
         for each in (max(unheard_s, agreed_s), agreed_s)
     )
-    return _Absence(silence, unheard_s, agreed_s, facts.hosts(timers))
+    dated_s = min(_dated_s(case, silence), missed_s) if silence.for_s >= STAND_IN_S else 0.0
+    return _Absence(silence, unheard_s, agreed_s, facts.hosts(timers), dated_s)
+
+
+def _dated_s(case: Case, silence: Silence) -> float:
+    """The age of a stall that is older than the count of its silence.
+
+    Its rank had hung before its host went dark, or the coordinators have restarted since.
+    """
+    facts, host = case.facts, silence.host
+    is_uncounted = silence.never_heard and not silence.has_answered
+    if is_uncounted and silence.out_s:
+        return silence.out_s
+    circles = facts.circles([host])
+    if not (is_uncounted or silence.idle_ranks) or not circles.isdisjoint(case.troubled):
+        return 0.0
+    if any(facts.circle(each.rank) in circles for each in case.graph.idle if _pauses(case, each)):
+        return 0.0
+    waited_s = max((facts.lasted_s(node.waiters[0]) for node in _owed(case, host)), default=0.0)
+    if is_uncounted:
+        return waited_s
+    return silence.idle_s if waited_s or facts.is_healing(host) else 0.0
 
 
 def _missed_s(case: Case, host: str) -> float:

@@ -37,7 +37,7 @@ def idle_ranks(case: Case) -> Results:
     for host, idle in by_host.items():
         if host in case.blamed or host in facts.faulted:
             continue
-        first = max(idle, key=lambda position: position.still_s - position.allowed_s)
+        first = max(_unexcused(idle) or idle, key=lambda each: each.still_s - each.allowed_s)
         if unreachable and _may_lack_a_message(case, first, unreachable):
             continue
         if first.state == "crashed":
@@ -50,6 +50,13 @@ def idle_ranks(case: Case) -> Results:
             together.setdefault(facts.circle(first.rank), []).append(first)
     for circle, stuck in sorted(together.items()):
         yield from _judge_together(case, circle, stuck)
+
+
+def _unexcused(idle: Sequence[Position]) -> list[Position]:
+    """A wait for a file, a key or data excuses that rank, and any whose thread may share it."""
+    if not any(map(waits_beyond_its_host, idle)):
+        return list(idle)
+    return [p for p in idle if not (waits_beyond_its_host(p) or p.blocked_on == "thread")]
 
 
 def _may_lack_a_message(case: Case, at: Position, unreachable: set[str]) -> bool:
@@ -81,8 +88,9 @@ def _control(case: Case, at: Position) -> Position | None:
         return member
     if at.suspended and (running := _runs_on(case, at)):
         return running
-    # No sound job waits for its data until the time-out.
-    if at.between_steps or (controls.may_await_data(at) and not case.timed_out):
+    # A wait for data that the kernel does not show puts off the plan, until the time-out.
+    is_due = case.timed_out or (facts.is_hurried and not waits_beyond_its_host(at))
+    if at.between_steps or (controls.may_await_data(at) and not is_due):
         return None
     if controls.hosts_stopped_with(at) or controls.a_peer_may_move(at):
         return None
@@ -148,15 +156,15 @@ def _judge(case: Case, at: Position, idle: list[Position], control: Position) ->
         because = f"rank {at.rank} holds still, and waits on nobody"
         yield Lead((host,), because, lasted_s=facts.lasted_s(at, window_s))
         return
-    hung = [at, *(each for each in idle if each is not at and facts.overdue(each))]
+    others = _unexcused(idle) or idle
+    hung = [at, *(each for each in others if each is not at and facts.overdue(each))]
     draft = _hung(case, hung, control, window_s, limit_s)
-    if facts.snapshots[host].noted and not at.between_steps:
+    blocked = _blocked(case, draft, idle)
+    if facts.snapshots[host].noted and not (at.between_steps or blocked):
         yield with_noted_record(case, draft)
     else:
-        explained = with_dead_port(case, draft, at) or _blocked(case, draft, idle)
-        yield Need(
-            ages=[host] if explained and not explained.hosts else []
-        )  # a wait may end, and leave the rank hung
+        explained = with_dead_port(case, draft, at) or blocked
+        yield Need(ages=[host] if blocked else [])  # a wait may end, and leave the rank hung
         draft = explained or unless_recurring(facts, draft, at)
         # A new process's first pass may compile, which its twins' passes no longer do.
         is_first_pass = at.warming_up and not at.suspended and draft.may_resume
@@ -167,7 +175,7 @@ def _judge(case: Case, at: Position, idle: list[Position], control: Position) ->
 def _blocked(case: Case, hung: Draft, idle: Sequence[Position]) -> Draft | None:
     """The trouble may have begun wherever that file, key or batch should come from."""
     at = next(filter(waits_beyond_its_host, idle), None)
-    if at is None:
+    if at is None or _unexcused(idle):
         return None
     host = case.facts.host(at.rank)
     return replace(
@@ -191,7 +199,7 @@ def _awaited(at: Position) -> str:
 def with_noted_record(case: Case, draft: Draft) -> Draft:
     """A fatal record that was kept as a note explains why its host's ranks have stopped.
 
-    It never shortens the stall limit: the device may be another job's, and the pause a sound one.
+    It shortens no limit: the device may be another job's, and the pause a sound one.
     """
     host = draft.hosts[0]
     if not (noted := case.facts.snapshots[host].noted):
@@ -201,7 +209,6 @@ def with_noted_record(case: Case, draft: Draft) -> Draft:
         summary=f"{draft.summary}, after a fatal hardware error there ({noted.kind})",
         trouble="broken",
         is_broken=noted.kind != LINK_ERROR,
-        may_resume=False,
         links=[Link("record", host, noted.text, case.facts.cite(host)), *draft.links],
     )
 

@@ -16,9 +16,10 @@ from firstfault.job.spec import MAX_STALL_LIMIT_S
 
 def hung_main_threads(case: Case) -> Results:
     facts = case.facts
-    for node in () if case.drafts or case.open_faults else case.graph.nodes:
+    for node in case.graph.nodes:
         waiter = next((each for each in node.unordered if each.state == "failed"), None)
-        if waiter and len(facts.hosts(node.blockers)) == 1:
+        is_one_hosts = waiter and len(facts.hosts(node.blockers)) == 1
+        if is_one_hosts and not case.has_a_root(facts.circle(node.lowest)):
             yield Need(reports=facts.hosts(node.blockers))
             if draft := _hung(facts, node):
                 yield draft

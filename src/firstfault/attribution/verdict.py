@@ -26,6 +26,7 @@ Shape = Literal[
     "unreachable",  # a host is off the training network
     "island",  # hosts reach each other, and no other
     "path",  # the path between two hosts is dead
+    "paths",  # the dead paths to several hosts all meet at one
     "disagreement",  # ranks entered operations that can never all finish
     "laggard",  # a host's compute times beside its twins', or the times that it dropped out
     "comparison",  # results of one batch, on a replica and on its twins

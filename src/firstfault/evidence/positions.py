@@ -17,9 +17,9 @@ RankState = Literal[
     "ready",  # a healing rank that has caught up, and waits to be admitted
     "running",  # computing, or waiting in its oldest pending operation
     "failed",  # gave up on an operation (a time-out, a peer's error); alive or not, a victim
-    "crashed",  # the process ended by a cause on this host; a fault event says which
+    "crashed",  # the script ended by a cause on this host; a fault event says which
     "terminated",  # ended by a SIGTERM that the agent did not send
-    "finished",  # exited with status 0
+    "finished",  # exited with status 0, and had given up on no operation
 ]
 # What a rank that holds still outside any operation waits for. This can clear its host, and never
 # convict it: any wait may be the effect of something that nobody has seen.
@@ -93,6 +93,7 @@ class Position(Struct, frozen=True, array_like=True, gc=False):
     blocked_name: str = ""  # the path or the key, where there is one
     # Since its main thread moved, if that waits for no operation or thread, and others move.
     main_still_s: float = 0.0
+    exiting: bool = False  # it has `crashed` by an exception, and its process has yet to end
 
 
 class Probe(Struct, frozen=True, array_like=True, gc=False):

@@ -50,3 +50,4 @@ class Progress(Struct, frozen=True, array_like=True, gc=False):
     unverified: str = ""  # why replicas cannot check each other's gradients
     # When its main thread last moved, if only others have since, and it waits for none of them.
     main_moved_at_s: float | None = None
+    raised_at_s: float | None = None  # when an uncaught exception ended its script

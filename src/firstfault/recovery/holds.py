@@ -3,6 +3,8 @@
 | The root | The plan is due |
 |---|---|
 | Was named before the stall limit | Not before the rules find the same at that limit |
+| Has raised and is still exiting, and the job is lost | Once it or a peer has exited |
+| Went off the network with most of the job | A stall limit after the latest of them returned |
 | A process is gone, or there is a fatal record | At once |
 | None, and an error has killed only some replicas | After a step, for those that are dead by then |
 | Between steps, or waiting for a file or data | At the time-out. It sits out meanwhile |
@@ -30,6 +32,7 @@ from firstfault.attribution.verdict import Finding, Verdict
 from firstfault.evidence.positions import Snapshot
 from firstfault.incident import Incident
 from firstfault.job.spec import NO_TIMER_S, Timing
+from firstfault.observe.blackout import Blackout
 from firstfault.observe.roster import Roster
 from firstfault.observe.supply import Supply
 from firstfault.records import Close, Closing, Dismiss, Plan
@@ -42,6 +45,7 @@ from firstfault.recovery.state import JobState
 from firstfault.recovery.writers import reboots
 
 _NOT_A_WAIT = ("broken", "crashed", "terminated", "lost", "raised")
+_OF_ERRORS = ("crashed", "raised", "recurring")
 _ONLY_STILL = ("stuck", "between_steps", "blocked", "starting", "stalled")
 CALM_SETTLES = 2  # a new view hides a standing fault for up to one settle time
 MAX_LOST_HOSTS = 2  # more that go at once share a switch or a feed, and tend to come back
@@ -61,8 +65,17 @@ class Holds:
         self._state, self._roster = state, roster
         self._watches: dict[int, _Watch] = {}  # by incident
         self._stuck: set[str] = set()  # hosts that the evidence now shows to be past any allowance
+        self._exiting: set[int] = set()  # ranks that have raised, and whose processes still run
+        self._blackout = Blackout()
 
     def look(self, case: Case | None, now_s: float) -> None:
+        def is_on_the_network(host: str) -> bool:
+            return self._roster.is_heard(host, now_s) and not self._roster.beats[host].unplugged
+
+        off = case.reach.may_be_off if case else set()
+        self._blackout.look(off, len(self._state.places), is_on_the_network, now_s)
+        faulted = (case.facts.positions_on(host) for host in case.facts.faulted) if case else ()
+        self._exiting = {at.rank for positions in faulted for at in positions if at.exiting}
         held = self._state.held()
         self._watches = {i.number: self._watches.get(i.number, _Watch(now_s)) for i in held}
         suspected = _suspected(case) if held else set()
@@ -140,6 +153,8 @@ class Holds:
         own |= state.replicas_on(_leads(verdict))
         if any(map(has_record, verdict.findings)) or not own.isdisjoint(state.replicas.sitting):
             return False
+        if any(map(is_away, verdict.findings)) and not own.isdisjoint(state.view.healing):
+            return False  # only training shows a cut to be over, as probes lapse with coordinators
         if roster.motion.moved_at_s <= watch.since_s:
             return False
         points_nowhere = not (verdict.hosts or _leads(verdict))
@@ -206,6 +221,17 @@ class Holds:
 
         return any(map(is_over, verdict.findings))
 
+    def awaits_an_exit(self, number: int, verdict: Verdict, supply: Supply, now_s: float) -> bool:
+        """A script that has raised may be saving as it exits. That counts if the job is lost."""
+        state, timing = self._state, self._roster.timing
+        if not self._exiting or any(each.trouble not in _OF_ERRORS for each in verdict.findings):
+            return False
+        if state.job.elastic:
+            is_lost = not leaves_survivors(state, supply.dead)
+            return is_lost and self._held_s(number, now_s) < timing.stall_limit_s
+        has_exits = failed_hosts(state, self._roster)  # after which torchrun would end the rest too
+        return not has_exits and self._held_s(number, now_s) < timing.collective_timeout_s
+
     def may_spread(self, number: int, verdict: Verdict, supply: Supply, now_s: float) -> bool:
         """An error with no root may be the job's. The replicas that live get a step to show it."""
         state, timing = self._state, self._roster.timing
@@ -229,6 +255,9 @@ class Holds:
             return "it may be evaluating or saving, so it gets the job's own time-out"
         if all(finding.trouble == "blocked" for finding in verdict.findings):
             return "another host would wait for the same thing, so it gets the job's own time-out"
+        mended_s = self._blackout.since_a_return_s(verdict.hosts, now_s)
+        if mended_s < self._roster.timing.stall_limit_s:
+            return "most of the job was off the network with it, and hosts are still coming back"
         if isinstance(plan, Plan):
             drains_pool = (
                 away and len(verdict.hosts) > 1 and {*supply.spares} <= {*plan.moves.values()}

@@ -27,7 +27,7 @@ from firstfault.agent.core.contract import (
     Started,
     StartRank,
 )
-from firstfault.agent.core.exits import Exit, judge
+from firstfault.agent.core.exits import Ending, Exit, judge, judge_exception
 from firstfault.agent.core.handshakes import Handshaker
 from firstfault.agent.core.hardware import Hardware
 from firstfault.agent.core.last_words import Said
@@ -54,6 +54,7 @@ from firstfault.wire.members import Members
 from firstfault.wire.messages import Ack, Ask, Orders
 
 SYNC_AFTER_S = 0.25  # from a hardware record, until what it means must survive a power loss
+EXIT_S = 4.0  # from an uncaught exception, for an ordinary exit to finish undisturbed
 
 
 class Agent:
@@ -350,6 +351,7 @@ class Agent:
         if look:
             reporter.look(now_s)
             self._triage.look(now)
+            self._judge_slow_exits(now)
         reporter.send_if_due(now)
         self._recorder.tick(now_s)
         if self._hardware.changed:  # a sync now would hold up a fault's own batch
@@ -463,22 +465,42 @@ class Agent:
 
     def _judge(self, process: Process, code: int | None, now: Now) -> None:
         self._reporter.look(now.mono_s)
+        self._supervisor.changed = True
+        if process.has_raised:
+            process.ended = "crashed"
+            self._reporter.want("stall")
+        else:
+            ending = judge(self._exit_of(process, code, now))
+            process.ended = ending.state
+            self._record_fault(process, ending, now)
+
+    def _judge_slow_exits(self, now: Now) -> None:
+        """A thread or an exit handler can keep a process alive once its script has died."""
+        for process in self._supervisor.current:
+            at_s = process.progress.raised_at_s
+            if at_s is None or process.ended or process.has_raised or not self._job:
+                continue
+            is_slow = now.mono_s - at_s >= min(EXIT_S, self._job.timing.stall_limit_s / 2)
+            if is_slow and (ending := judge_exception(self._exit_of(process, None, now))):
+                process.has_raised = True
+                self._record_fault(process, ending, now)
+
+    def _exit_of(self, process: Process, code: int | None, now: Now) -> Exit:
         elastic = bool(self._job and self._job.elastic)
         if code == 0 and (process.rank, process.generation) in self._from_first_release:
             elastic = False  # like an unchanged script, it has only its status to speak for it
-        ending = judge(
-            Exit(
-                host=self._settings.host,
-                rank=process.rank,
-                elastic=elastic,
-                reported=code,
-                at=process.progress,
-                words=process.words,
-                kill=self._triage.recent_kill(now.mono_s),
-                device=self._hardware.suspect(now.mono_s),
-            )
+        return Exit(
+            host=self._settings.host,
+            rank=process.rank,
+            elastic=elastic,
+            reported=code,
+            at=process.progress,
+            words=process.words,
+            kill=self._triage.recent_kill(now.mono_s),
+            device=self._hardware.suspect(now.mono_s),
         )
-        process.ended, self._supervisor.changed = ending.state, True
+
+    def _record_fault(self, process: Process, ending: Ending, now: Now) -> None:
         if self._hardware.fatal_epoch == self._recorder.epoch:
             return  # a dead device takes its rank with it. That is one fault, and it is on record
         if record := self._hardware.explaining(ending, now.mono_s):

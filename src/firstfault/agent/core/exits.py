@@ -1,10 +1,13 @@
 """Whose fault it is when a rank's process ends.
 
+A script that an uncaught exception has ended is judged by that, whatever then ends its process.
+
 `CAUSES` asks in turn, and the first answer stands. Each question is about one source of evidence:
 
 1. It meant to end: it refused to train, finished, or was terminated.
 2. Its GPU's runtime raised an error about the hardware, so its device is dead.
-3. A signal that nobody's failure would send (SIGKILL, SIGSEGV, ...) is this host's doing.
+3. A signal that nobody's failure would send (SIGKILL, SIGSEGV, ...) is this host's doing,
+   unless an unchanged script had given up on a peer by then, and the kernel has no record of it.
 4. It raised an error. That is its own, unless it only wrapped a peer's.
 5. With no status, the kernel's record of a kill stands for one.
 6. It had seen a peer's error or a time-out, so it is a victim.
@@ -12,7 +15,7 @@
 """
 
 from collections.abc import Collection
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from signal import SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGKILL, SIGSEGV, SIGTERM
 
 from msgspec import Struct
@@ -76,8 +79,13 @@ class Exit:
         return -self.code if self.code and self.code < 0 else None
 
     @property
+    def worked_at_s(self) -> float:
+        """Its exit handlers may still make moves."""
+        return min(self.at.moved_at_s, self.at.raised_at_s or self.at.moved_at_s)
+
+    @property
     def error(self) -> Clue | None:
-        return self.words.error(self.at.moved_at_s)
+        return self.words.error(self.worked_at_s)
 
     @property
     def own_error(self) -> Clue | None:
@@ -97,10 +105,22 @@ class Exit:
         return self.words.uncaught_symptom_at_s if has_regrouped else self.words.raised_symptom_at_s
 
     def is_recent(self, at_s: float) -> bool:
-        return at_s >= self.at.moved_at_s - CLUE_SLACK_S
+        return at_s >= self.worked_at_s - CLUE_SLACK_S
 
 
 def judge(ended: Exit) -> Ending:
+    return judge_exception(ended) or _first_cause(ended)
+
+
+def judge_exception(ended: Exit) -> Ending | None:
+    """The fault behind an uncaught exception, if there is one. Its process may still run."""
+    if ended.at.raised_at_s is None or ended.error is None:
+        return None
+    ending = _first_cause(replace(ended, reported=1))
+    return ending if ending.cause else None
+
+
+def _first_cause(ended: Exit) -> Ending:
     return next(filter(None, (cause(ended) for cause in CAUSES)))
 
 
@@ -136,7 +156,7 @@ def _was_fatal(error: Clue, ended: Exit) -> bool:
 def _by_a_signal(ended: Exit) -> Ending | None:
     error = ended.own_error
     if ended.signal not in (None, SIGABRT) or (error and error.reading.kind in KILLS):
-        return _killed(ended, error)
+        return BLAMELESS if ended.gave_up and not ended.kill else _killed(ended, error)
     return None
 
 

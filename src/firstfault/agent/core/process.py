@@ -13,6 +13,7 @@ class Process:
         self.replica = replica
         self.progress = progress
         self.ended: RankState | None = None
+        self.has_raised = False  # its exception was recorded as a fault before its process ended
         self.stopping = False  # it is fenced, and the agent is killing it
         self.missing = False  # gone when the agent started; lost, if the orders still want it
         self.stall = 0  # 1 stalled, 2 overdue, 3 expired
@@ -37,3 +38,10 @@ class Process:
         """A rank has not finished until it exits: it may yet fail, and must not be stopped."""
         published = self.progress.state
         return self.ended or ("running" if published == "finished" else published)
+
+    def state_to_tell(self, elastic: bool) -> RankState:
+        """For blame, what happened to it outranks how its process has ended, if it has."""
+        if self.has_raised:
+            return "crashed"
+        had_given_up = self.progress.state == "failed" and not elastic
+        return "failed" if had_given_up and self.ended != "crashed" else self.state

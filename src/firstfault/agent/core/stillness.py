@@ -102,7 +102,7 @@ class Stillness:
                 if process.stall >= OVERDUE and before.state == "running" and not before.pending:
                     hung_s = max(hung_s, progress.moved_at_s - before.moved_at_s)
                 process.stall, report = 0, report or "moving"
-            state = process.state
+            state = process.state_to_tell(self.job.elastic)
             since_s = self._still_since_s(process)
             over_s = self._pauses.awake_s(since_s, now_s) - self._allowed_s(process)
             if state != "failed":
@@ -172,7 +172,7 @@ class Stillness:
 
     def _allowed_s(self, process: Process) -> float:
         at = process.progress
-        if process.ended or (at.state == "loading" and at.pending):
+        if process.ended or process.has_raised or (at.state == "loading" and at.pending):
             return 0.0
         return max(at.allowed_s, self.job.timing.step_s) if at.state == "ready" else at.allowed_s
 
@@ -202,14 +202,15 @@ class Stillness:
             lasted_s, ended_at_s = process.suspension
             woken = Pause(0, 0, lasted_s, ago_s=now_s - ended_at_s)
         return Position(
-            process.rank, process.generation, at.view, rhythm.step(at), at.enqueued, process.state,
+            process.rank, process.generation, at.view, rhythm.step(at), at.enqueued,
+            process.state_to_tell(self.job.elastic),
             at.pending, at.done, still_s, self._allowed_s(process),
             at.noticed or process.ended == "failed", at.awaits, at.familiar, at.timeout_s,
             0.0 if process.ended else rhythm.usual_s(at), rhythm.pauses(at, now_s),
             at.between_steps, self._meetings[process.rank].apart_s(at, still_s), at.joining,
             at.warming_up, process.loaded_s, process.failed_after_s, at.suspended, woken,
             at.in_thread, process.wait.on, process.wait.name,
-            self.main_still_s(process, now_s),
+            self.main_still_s(process, now_s), process.has_raised and not process.ended,
         )  # fmt: skip
 
 

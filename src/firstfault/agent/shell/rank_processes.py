@@ -23,7 +23,7 @@ from firstfault.rank import run_folder as files
 from firstfault.rank.board import BoardFile, reserve_board
 from firstfault.rank.progress import Progress
 from firstfault.rank.run_folder import Assignment
-from firstfault.store.disk import open_private
+from firstfault.store.disk import PRIVATE_FOLDER, open_private
 
 LOG_GAP_S = 0.02  # a rank's lines gather for this long, so that a storm is read in chunks
 STOP_CHECK_AFTER_S = 0.1  # a rank that is moving is spared the system calls
@@ -178,6 +178,7 @@ class RankProcesses:
     def _start(self, key: Key) -> None:
         try:
             assignment = self._assignment(key, self._ordered_job)
+            self._log_dir.mkdir(PRIVATE_FOLDER, exist_ok=True)  # someone may have cleared old logs
             retire_log(assignment.log_path)
             open_private(Path(assignment.log_path), "wb").close()
             self._hold(key, assignment, START)

@@ -38,7 +38,12 @@ from firstfault.attribution.verifier.measures import (
     check_record,
     no_sound_host_could,
 )
-from firstfault.attribution.verifier.reach import check_island, check_path, check_unreachable
+from firstfault.attribution.verifier.reach import (
+    check_island,
+    check_path,
+    check_paths,
+    check_unreachable,
+)
 from firstfault.attribution.verifier.stalls import (
     check_disagreement,
     check_main_stall,
@@ -115,6 +120,7 @@ _SHAPES: dict[str, Callable[[Finding, Proof, Evidence], None]] = {
     "unreachable": check_unreachable,
     "island": check_island,
     "path": check_path,
+    "paths": check_paths,
     "disagreement": check_disagreement,
     "laggard": check_laggard,
     "comparison": check_comparison,

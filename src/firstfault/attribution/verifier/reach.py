@@ -25,7 +25,15 @@ def check_unreachable(finding: Finding, proof: Proof, evidence: Evidence) -> Non
         require(witnesses and len(witnesses) + bool(silence) >= 2, "it has too few witnesses")
         shut_s = [_shut_s(reports[prober], probes[prober], evidence) for prober in witnesses]
         longest_s = max(*shut_s, max(silence.for_s, silence.unplugged_s) if silence else 0.0)
+        if silence and finding.early and longest_s < proof.window_s:
+            awaited_s = _awaited_s(host, evidence) if silence.never_heard else 0.0
+            longest_s = max(silence.idle_s, silence.out_s, awaited_s)
         require(longest_s >= proof.window_s, "nothing covers the whole window")
+
+
+def _awaited_s(host: str, evidence: Evidence) -> float:
+    shots = filter(None, (event.snapshot for event in evidence.latest.values()))
+    return max(_shut_s(shot, Probe(host, "silent", 0.0), evidence) for shot in shots)
 
 
 def _holds_up_the_job(host: str, evidence: Evidence) -> bool:
@@ -72,6 +80,15 @@ def check_path(finding: Finding, proof: Proof, evidence: Evidence) -> None:
     if not probe or probe.result != "silent" or (back and back.result != "silent"):
         raise Rejected("the path is open")
     require(_shut_s(report, probe, evidence) >= proof.window_s, "nothing covers the whole window")
+
+
+def check_paths(finding: Finding, proof: Proof, evidence: Evidence) -> None:
+    require(proof.limit_s >= limit_s(evidence), "its limit is too short")
+    reports = {evidence.event(name).host: evidence.report(name) for name in proof.events}
+    stuck = [({host, to.host}, to.stuck_s) for host, r in reports.items() for to in r.resending]
+    ours = [(ends, for_s) for ends, for_s in stuck if for_s and ends > set(finding.hosts)]
+    require(len({frozenset(ends) for ends, _ in ours}) >= 2, "one dead path would explain it")
+    require(max(for_s for _, for_s in ours) >= proof.window_s, "nothing covers the whole window")
 
 
 def _shut_s(report: Snapshot, probe: Probe, evidence: Evidence) -> float:

@@ -162,6 +162,7 @@ class Decider:
             self._open_evidence.forget_faults_after(state.slot)
         self._bookkeeper.apply(entry, now)
         self._laggards.apply(entry)
+        self._investigation.dates.apply(entry, state, before)
         self._drafter.on_record(entry, now.mono_s)
         if state.view.lineage != before.lineage or isinstance(entry.record, records.Begin):
             roster.begin_lineage(state.job.timing)
@@ -188,11 +189,13 @@ class Decider:
 
     def snapshot(self) -> bytes:
         """All that follows from the records alone. The rest is learned again from the hosts."""
-        return pickles.dump((self.state, self._bookkeeper.costs, self._laggards.upsets))
+        dates = vars(self._investigation.dates)
+        return pickles.dump((self.state, self._bookkeeper.costs, self._laggards.upsets, dates))
 
     def restore(self, snapshot: bytes, now: Now) -> None:
         """In place of `on_chosen` for each record that the snapshot covers."""
-        state, costs, upsets = pickles.load(snapshot)
+        state, costs, upsets, dates = pickles.load(snapshot)
+        vars(self._investigation.dates).update(dates)
         self._laggards.restore(upsets)
         vars(self.state).update(vars(state))  # in place, since every part holds it
         self._bookkeeper.restore(costs, now)
@@ -333,7 +336,7 @@ class Decider:
             if not state.has_finished(host)
         }
         self._misses_some = bool(roster.missed_only_here(state, now_s))
-        effects: Effects = [*self._investigation.look(unheard_s, now_s)]
+        effects: Effects = [*self._investigation.look(unheard_s, now)]
         word = roster.word_for_peers(told_s, state, now_s)
         if word != Unheard({}) and now_s - self._told_peers_at_s >= roster.timing.heartbeat_s / 2:
             effects.append(Broadcast(self._peers, word))

@@ -12,6 +12,7 @@ from firstfault.attribution.bundle import Bundle, Silence
 from firstfault.attribution.case import Case
 from firstfault.attribution.rules import examine
 from firstfault.attribution.stall_clock import Patience, StallClocks
+from firstfault.coordinator.decider.dates import Dates
 from firstfault.coordinator.decider.inquiry import (
     FEW_HOSTS,
     PRIME_SUSPECTS,
@@ -22,7 +23,7 @@ from firstfault.coordinator.decider.leavers import Leavers
 from firstfault.coordinator.decider.open_evidence import OpenEvidence
 from firstfault.coordinator.decider.pull import Pull
 from firstfault.coordinator.decider.silences import Silences
-from firstfault.effects import Send
+from firstfault.effects import Now, Send
 from firstfault.evidence.events import Event
 from firstfault.job.view import View
 from firstfault.observe.roster import Roster
@@ -53,20 +54,22 @@ class Investigation:
         self._open_evidence, self._incidents = open_evidence, incidents
         self._inquiry = Inquiry(state, open_evidence)
         self._pull = Pull(state, open_evidence)
-        self._silences = Silences(state, roster, open_evidence)
-        self._leavers = Leavers(state, roster)
+        self.dates = Dates()
+        self._silences = Silences(state, roster, open_evidence, self.dates)
+        self._leavers = Leavers(state, roster, self.dates)
         self._supplies = supplies
         self._patience, self._clocks = Patience(), StallClocks()
         self._troubled: list[tuple[str, ...]] = []
         self.case: Case | None = None  # None while all is quiet, and from a record to the next look
         self.suspected: set[str] = set()  # the hosts at which waiting ended, at the last look
 
-    def look(self, unheard_s: dict[str, float], now_s: float) -> list[Send]:
+    def look(self, unheard_s: dict[str, float], now: Now) -> list[Send]:
         """Examines the evidence, and returns the questions that it raises."""
-        gone = self._leavers.describe(unheard_s, now_s)
+        now_s = now.mono_s
+        gone = self._leavers.describe(unheard_s, now)
         probed = [host for host in unheard_s if host in self._leavers]
         unheard_s = {host: for_s for host, for_s in unheard_s.items() if host in self._state.places}
-        case = self.case = self._examine(unheard_s, gone, now_s)
+        case = self.case = self._examine(unheard_s, gone, now)
         self.suspected = {host for lead in case.leads for host in lead.hosts} if case else set()
         self._troubled = [hosts for hosts, _ in case.open_ends()] if case else []
         self._clocks.look(case, partial(self._roster.all_moved_at_s, now_s=now_s), now_s)
@@ -149,8 +152,9 @@ class Investigation:
         return sorted(late, key=unheard_s.__getitem__, reverse=True)
 
     def _examine(
-        self, unheard_s: dict[str, float], gone: tuple[Silence, ...], now_s: float
+        self, unheard_s: dict[str, float], gone: tuple[Silence, ...], now: Now
     ) -> Case | None:
+        now_s = now.mono_s
         state, roster, open_evidence = self._state, self._roster, self._open_evidence
         # With many reports on their way, the backlog may hold the one that explains the stall.
         behind = len(open_evidence.lagging_since_s.keys() - unheard_s.keys()) > MANY_HOSTS
@@ -177,13 +181,14 @@ class Investigation:
             job=state.job,
             views=tuple(state.views),
             events=tuple(events),
-            silences=self._silences.describe(unheard_s, self._troubled, now_s),
+            silences=self._silences.describe(unheard_s, self._troubled, now),
             stalled_s=min(stalled_s, now_s - roster.listening_since_s),
             loudest=(loudest, errors) if errors > runner_up else None,
             moving=roster.is_moving(now_s),
             ended_s=open_evidence.ended_s(events, now_s),
             ruled=self._incidents.ruled(),
             precedents=self._incidents.precedents(events),
+            answered=open_evidence.answered(events),
             leavers=gone,
             communicates=state.has_ever_trained,
             shared=shared,

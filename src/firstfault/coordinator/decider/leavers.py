@@ -5,19 +5,17 @@ named, or until its verdict would be long overdue.
 """
 
 from firstfault.attribution.bundle import Silence
-from firstfault.job.spec import MAX_STALL_LIMIT_S
+from firstfault.coordinator.decider.dates import FOLLOWED_FOR_S, Dates, ended_by
+from firstfault.effects import Now
 from firstfault.job.view import View
 from firstfault.observe.roster import Roster
 from firstfault.records import Plan
-from firstfault.recovery.placement import places_of
 from firstfault.recovery.state import JobState
-
-FOLLOWED_FOR_S = 3 * MAX_STALL_LIMIT_S
 
 
 class Leavers:
-    def __init__(self, state: JobState, roster: Roster) -> None:
-        self._state, self._roster = state, roster
+    def __init__(self, state: JobState, roster: Roster, dates: Dates) -> None:
+        self._state, self._roster, self._dates = state, roster, dates
         self._left_at_s: dict[str, float] = {}
 
     def __contains__(self, host: str) -> bool:
@@ -25,14 +23,15 @@ class Leavers:
 
     def on_plan(self, plan: Plan, before: View, served: set[str], now_s: float) -> None:
         """The job went on with hosts that are `served`, so only their agents had stalled."""
-        state = self._state
-        for place in places_of(state.topology, plan.replicas):
-            host = before.holder(state.job, place)
-            ran = any(replica not in before.parked for replica in state.topology.replicas_at(place))
-            if ran and host in self._roster.beats and host not in served:
+        for host in ended_by(plan, self._state, before):
+            if host in self._roster.beats and host not in served:
                 self._left_at_s[host] = now_s
 
-    def describe(self, unheard_s: dict[str, float], now_s: float) -> tuple[Silence, ...]:
+    def describe(self, unheard_s: dict[str, float], now: Now) -> tuple[Silence, ...]:
+        now_s = now.mono_s
+        left_ns = self._dates.left_ns
+        for host in sorted(left_ns.keys() - self._roster.beats.keys()):  # before it could be heard
+            self._left_at_s.setdefault(host, now_s - max(0, now.wall_ns - left_ns[host]) / 1e9)
         self._left_at_s = {
             host: at_s for host, at_s in self._left_at_s.items() if self._is_open(host, at_s, now_s)
         }
@@ -45,5 +44,5 @@ class Leavers:
         state = self._state
         runs = not state.replicas_on([host]) <= set(state.view.parked)
         is_told = host in state.aside or host not in state.known or not state.running
-        is_heard = self._roster.heard_at_s(host) > left_at_s
+        is_heard = host in self._roster.beats and self._roster.heard_at_s(host) > left_at_s
         return not (runs or is_told or is_heard) and now_s - left_at_s < FOLLOWED_FOR_S

@@ -4,6 +4,7 @@ A snapshot goes into a bundle only while its host's heartbeats show that it is t
 late report must read as missing, never as a host that still holds still.
 """
 
+from collections import deque
 from itertools import combinations, islice
 
 from firstfault.attribution.facts import is_held, is_live_fault, lone_donor
@@ -14,6 +15,7 @@ from firstfault.observe.roster import Roster
 from firstfault.recovery.state import JobState
 
 MAX_FAULTS_PER_HOST = 64
+MAX_DEAD_DEVICES = 16
 RELAYS_NEEDED = 2
 MAX_RELAYS_COMPARED = 8
 
@@ -30,6 +32,7 @@ class OpenEvidence:
         self.cut_off: dict[str, None] = {}  # hosts with a port down, or a probe that fails
         self.lagging_since_s: dict[str, float] = {}  # hosts whose latest snapshot has not come
         self._ended_at_s: dict[str, float] = {}  # when a process's end there became known
+        self._dead_devices: deque[Event] = deque(maxlen=MAX_DEAD_DEVICES)  # the latest records
 
     @property
     def quiet(self) -> bool:
@@ -63,6 +66,13 @@ class OpenEvidence:
         self._ended_at_s = {host: self._ended_at_s.get(host, now_s) for host in hosts}
         return {host: now_s - at_s for host, at_s in self._ended_at_s.items()}
 
+    def answered(self, events: list[Event]) -> tuple[Event, ...]:
+        """The records that are no longer open, if a death among these may be their doing."""
+        of_devices = {e.id: e for e in events if e.fault and e.fault.cause == "device"}
+        if all(event.is_fatal_record for event in of_devices.values()):
+            return ()
+        return tuple(event for event in self._dead_devices if event.id not in of_devices)
+
     def forget_faults_after(self, slot: int) -> None:
         for host, faults in list(self._faults.items()):
             self._faults[host] = {key: each for key, each in faults.items() if each.slot <= slot}
@@ -76,6 +86,9 @@ class OpenEvidence:
         if not event.fault or event.id in known or len(known) >= MAX_FAULTS_PER_HOST:
             return False
         self._faults.setdefault(event.host, {})[event.id] = event
+        had_ranks = event.snapshot and event.snapshot.positions
+        if event.is_fatal_record and had_ranks and not event.is_link_record:
+            self._dead_devices.append(event)
         return True
 
     def _make_room(self, known: dict[str, Event], event: Event) -> None:

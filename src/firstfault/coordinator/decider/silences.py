@@ -11,28 +11,36 @@ from msgspec.structs import replace
 
 from firstfault.attribution.bundle import Silence
 from firstfault.attribution.facts import is_held
+from firstfault.coordinator.decider.dates import Dates
 from firstfault.coordinator.decider.open_evidence import OpenEvidence
+from firstfault.effects import Now
 from firstfault.job.spec import OVERDUE_FACTOR
 from firstfault.observe.roster import Roster
 from firstfault.recovery.state import JobState
 
 
 class Silences:
-    def __init__(self, state: JobState, roster: Roster, open_evidence: OpenEvidence) -> None:
+    def __init__(
+        self, state: JobState, roster: Roster, open_evidence: OpenEvidence, dates: Dates
+    ) -> None:
+        self._dates = dates
         self._state, self._roster, self._open_evidence = state, roster, open_evidence
         self.served: set[str] = set()
         self._was_away: set[str] = set()  # it answered no probe for a part of this silence
+        self._has_answered: set[str] = set()  # a probe, while it was not heard
         self._stopped_at_s = -inf
 
     def forget(self, host: str) -> None:
         self.served.discard(host)
         self._was_away.discard(host)
+        self._has_answered.discard(host)
 
     def describe(
-        self, unheard_s: dict[str, float], troubled: list[tuple[str, ...]], now_s: float
+        self, unheard_s: dict[str, float], troubled: list[tuple[str, ...]], now: Now
     ) -> tuple[Silence, ...]:
         """`troubled` has the hosts of each of the latest claims and leads."""
         state, job, motion = self._state, self._state.job, self._roster.motion
+        now_s = now.mono_s
         silences = self._roster.silences(unheard_s, now_s)
         # After a long stop, ranks run on for a moment without a dead peer. With no steps to count,
         # only an unbroken stretch shows that they did not.
@@ -47,6 +55,7 @@ class Silences:
                 since_s += job.timing.stall_limit_s  # no step is told, and slow ranks work on
             if not silence.for_s:  # it responds to probes, so any silence starts afresh
                 self.served.discard(silence.host)
+                self._has_answered.add(silence.host)
             elif needed and motion.went_on_after(since_s, job.timing, job.elastic):
                 self.served.add(silence.host)
             if silence.for_s > 2 * job.timing.settle_s:
@@ -62,6 +71,8 @@ class Silences:
                 dropped=each.host in dropped,
                 kernel_answers=self._roster.kernel_answers(each.host, now_s),
                 never_heard=each.host not in self._roster.beats,
+                out_s=0.0 if each.host in self._roster.beats else self._dates.out_s(each.host, now),
+                has_answered=each.host in self._has_answered,
             )
             for each in silences
         )

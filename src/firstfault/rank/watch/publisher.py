@@ -7,8 +7,12 @@ agent started may write, so that a long section can come before the first operat
 A child that has outlived its rank, or that a scheduler runs elsewhere, writes nothing.
 """
 
+import concurrent.futures.process
+import concurrent.futures.thread  # noqa: F401  # so that their joins at exit come after our look
 import fcntl
 import os
+import sys
+import threading
 import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -42,7 +46,11 @@ class Publisher:
             self._writes = _is_the_rank(assignment)
         self.world: Sequence[int] = range(self.ranks)  # the job's rank for each of torch's
         self.tracker = Tracker(self._publish, time.monotonic, start)
+        self._is_the_rank = self._writes  # a wrapper may get over its child's failure
         os.register_at_fork(after_in_child=self._disown)
+        # Unlike `atexit`, this runs before Python waits for threads, and before any exit handler.
+        with suppress(RuntimeError):  # the process is exiting already
+            threading._register_atexit(self._on_script_end)  # type: ignore[attr-defined]
 
     def claim(self) -> None:
         """A POSIX lock is not inherited by a child, and ends with its process."""
@@ -66,7 +74,11 @@ class Publisher:
     def hand_over(self, world: Sequence[int], pass_on: Callable[[Progress], None]) -> None:
         """For `firstfault.torch`, whose default world is one replica. It adds to each position."""
         self.claim()
-        self.world, self._pass_on = world, pass_on
+        self.world, self._pass_on, self._is_the_rank = world, pass_on, True
+
+    def _on_script_end(self) -> None:
+        if self._writes and isinstance(getattr(sys, "last_value", None), Exception):
+            self.tracker.crash(ends_the_rank=self._is_the_rank)
 
     def _disown(self) -> None:
         """Another thread may have held the tracker's lock at the fork, so the child starts anew."""

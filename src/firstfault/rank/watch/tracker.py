@@ -85,6 +85,8 @@ class Tracker:
         self._allowed_s = start.allowed_s
         self._moved_at_s = self._main_moved_at_s = start.moved_at_s
         self._failed_at_s = 0.0
+        self._has_crashed = False
+        self._raised_at_s: float | None = None
         self._queued: set[Call] = set()
         self._section_ends_s: list[float] = []
         self._step: int | None = None
@@ -300,16 +302,19 @@ class Tracker:
     def leave(self, state: RankState = "running") -> None:
         """The script has destroyed its process group, or is about to exit with no error."""
         with self._lock:
-            if self._state != "failed" and (self._state, self._allowed_s) != (state, UNWATCHED_S):
+            is_well = self._state != "failed" and not self._has_crashed
+            if is_well and (self._state, self._allowed_s) != (state, UNWATCHED_S):
                 for call in self.pending():
                     self._close(call)
                 self._state, self._allowed_s = state, UNWATCHED_S
                 self.move()
 
-    def crash(self) -> None:
+    def crash(self, ends_the_rank: bool = False) -> None:
         """The script has raised. If its exit then hangs, that must show."""
         with self._lock:
-            self._allowed_s = 0.0
+            self._allowed_s, self._has_crashed = 0.0, True
+            if ends_the_rank:
+                self._raised_at_s = self._clock()
             self._report()
 
     def _count_reached(self, calls: Sequence[Call], state: RankState) -> None:
@@ -402,5 +407,6 @@ class Tracker:
                 blocked_on="store" if self._key else "unknown",
                 blocked_name=self._key,
                 main_moved_at_s=self._outrun_since_s(),
+                raised_at_s=self._raised_at_s,
             )
         )

@@ -1,10 +1,12 @@
-"""A fault that stops a rank gets a verdict in time: one that names it, or else names nobody.
+"""A fault that stops a rank has its host named within a minute.
 
 The clock stops only while no verdict could be had: while no majority of coordinators is up and in
 touch, for as long as the root's own evidence is held back, and during a pause that all replicas
 share, in which a hung rank looks like all the others. It runs only while there is a rank to stop:
 not while that is still loading, nor while an earlier fault holds it and a verdict has said so, nor
 once another fault's plan has taken it away.
+
+A verdict that names nobody answers only a fault that is no host's: the job's, or its storage's.
 """
 
 import math
@@ -41,22 +43,18 @@ def late_verdicts(run: Run) -> Iterator[str]:
             yield f"fault {name!r} went for {took_s:.1f} s without its verdict"
 
 
-def delays_s(run: Run, *, to_naming: bool = False) -> Iterator[tuple[str, float]]:
-    """With `to_naming`, only a verdict that names the fault's host stops the clock."""
+def delays_s(run: Run) -> Iterator[tuple[str, float]]:
     for hit in causes(run, math.inf):
         if not isinstance(hit.fault, _STOPS_A_RANK) or not _struck(run, hit, hit.at_s):
             continue
-        must_name = to_naming and not isinstance(hit.fault, faults.CommonCause | faults.StorageWait)
         answers = (
             judged.at_s
             for judged in run.judgements
             if judged.at_s >= hit.at_s and _answers(run, judged, hit)
-            if judged.verdict.hosts or not must_name
         )
         until_s = min(next(answers, run.end_s), hit.until_s, _overtaken_s(run, hit))
         began_s = _began_s(run, hit, until_s)
-        excused = [] if to_naming else _behind_another(run, hit)
-        yield hit.fault.id, until_s - began_s - _blind_s(run, hit, began_s, until_s, excused)
+        yield hit.fault.id, until_s - began_s - _blind_s(run, hit, began_s, until_s)
 
 
 def _struck(run: Run, hit: Injected, at_s: float) -> set[int]:
@@ -89,8 +87,6 @@ def _loading(run: Run, hit: Injected) -> list[tuple[float, float]]:
     fault, timing = hit.fault, run.scenario.timing
     if not isinstance(fault, _UNFELT_WHILE_LOADING):
         return []
-    # A replacement's warm-up belongs to its start-up.
-    for_s = timing.resync_s + (timing.step_s if isinstance(fault, _HANGS) else 0)
     shown_s = hit.at_s + fault.report_delay_s if isinstance(fault, faults.GpuFatal) else math.inf
     struck = _struck(run, hit, hit.at_s)
     starts_s = (made.at_s for made, plan in run.plans if not struck.isdisjoint(plan.replicas))
@@ -103,10 +99,7 @@ def _loading(run: Run, hit: Injected) -> list[tuple[float, float]]:
         return [
             (at_s, min((w for w in wrong_s if w > at_s), default=math.inf)) for at_s in starts_s
         ]
-    spans = [(at_s, min(at_s + for_s, shown_s)) for at_s in starts_s]
-    if fault.on == "launch" and isinstance(fault, _HANGS):  # start-up lasts until a peer needs it
-        spans.append((hit.at_s, hit.at_s + longest_pass_s(run.scenario)))
-    return spans
+    return [(at_s, min(at_s + timing.resync_s, shown_s)) for at_s in starts_s]
 
 
 def _named_already(run: Run, hit: Injected) -> list[tuple[float, float]]:
@@ -123,39 +116,18 @@ def _named_already(run: Run, hit: Injected) -> list[tuple[float, float]]:
 
 
 def _answers(run: Run, judged: Judgement, hit: Injected) -> bool:
-    """One that names nobody must be about the whole job, or about a replica that it struck."""
+    """One on a wait for storage must be about the whole job, or a replica that it struck."""
     verdict = judged.verdict
     if isinstance(hit.fault, faults.CommonCause) or not set(verdict.hosts).isdisjoint(hit.targets):
         return True
+    if not isinstance(hit.fault, faults.StorageWait):
+        return False
     leads = tuple(host for finding in verdict.findings for host in finding.leads)
     about = served(run, judged.before, leads) | set(map(run.topology.replica, verdict.ranks))
     struck = _struck(run, hit, judged.at_s)
     if not about or any(map(judged.before.trains, about)):  # those that train wait together
         about.update(judged.before.members(run.job))
     return not verdict.hosts and not about.isdisjoint(struck)
-
-
-def _behind_another(run: Run, hit: Injected) -> list[tuple[float, float]]:
-    """A dead GPU or a wrong operation shows nothing while another fault holds its replica up."""
-    fault = hit.fault
-    if not isinstance(fault, faults.GpuFatal | faults.CollectiveMismatch):
-        return []
-    shown_s = hit.at_s + fault.report_delay_s if isinstance(fault, faults.GpuFatal) else math.inf
-    struck = _struck(run, hit, hit.at_s)
-    return [
-        (judged.at_s, min(other.until_s, _replaced_s(run, other), shown_s))
-        for other in run.faults.values()
-        if isinstance(other.fault, BLOCKS | faults.HostCrash)
-        and not struck.isdisjoint(_struck(run, other, other.at_s))
-        for judged in run.judgements
-        if judged.at_s > other.at_s and not set(other.targets).isdisjoint(judged.verdict.hosts)
-    ]
-
-
-def _replaced_s(run: Run, hit: Injected) -> float:
-    struck = _struck(run, hit, hit.at_s)
-    plans = (made for made, plan in run.plans if not struck.isdisjoint(plan.replicas))
-    return next((made.at_s for made in plans if made.at_s > hit.at_s), math.inf)
 
 
 def _began_s(run: Run, hit: Injected, by_s: float) -> float:
@@ -214,12 +186,10 @@ def _last_move_s(run: Run, hit: Injected, by_s: float) -> float:
     return min(moves_s, default=-math.inf)
 
 
-def _blind_s(
-    run: Run, root: Injected, from_s: float, to_s: float, excused: list[tuple[float, float]]
-) -> float:
+def _blind_s(run: Run, root: Injected, from_s: float, to_s: float) -> float:
     troubles = [hit for hit in run.faults.values() if hit.fault.hits == "coordinators"]
     hidden = [(each.at_s, each.until_s) for each in run.pauses if each.pause.replica is None]
-    hidden += _loading(run, root) + _named_already(run, root) + excused
+    hidden += _loading(run, root) + _named_already(run, root)
     changes_s = {at_s for hit in troubles for at_s in (hit.at_s, hit.until_s)}
     changes_s.update(at_s for span in hidden for at_s in span)
     edges_s = sorted({from_s, to_s, *(at_s for at_s in changes_s if from_s < at_s < to_s)})

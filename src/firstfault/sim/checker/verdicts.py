@@ -29,6 +29,7 @@ RIDES_OUT = 0.95
 # In the published traces of healthy hosts, one pass takes up to this many times its twins'.
 HEALTHY_SLOWDOWN = 3.0
 EARLY_NEWS_SETTLES = 2  # for a host's return to be reported, and a draft to be withdrawn
+EARLY_LIMIT_S = 45.0  # what an early verdict's proof must cover, in place of the stall limit
 SILENT_FLOOR_S = 3.0  # even an early verdict names no host that has been silent for less
 STILL_FLOOR_S = 10.0  # nor a rank that has been still for less
 DIAGNOSIS_S = 60.0  # from a test to its record, if the other hosts' tests take all their time
@@ -43,13 +44,14 @@ def longest_pass_s(scenario: Scenario) -> float:
     return timing.step_s / timing.passes * (HEALTHY_SLOWDOWN if timing.uneven else 1.0)
 
 
-def stops_the_job(run: Run, hit: Injected) -> bool:
+def stops_the_job(run: Run, hit: Injected, longest_limit_s: float = math.inf) -> bool:
     """Whether the job cannot ride this fault out, alone or with others that run into it."""
     fault, timing, step_s = hit.fault, run.job.timing, run.scenario.timing.step_s
+    limit_s = min(timing.stall_limit_s, longest_limit_s)
     if isinstance(fault, faults.Straggler):
         if fault.factor > HEALTHY_SLOWDOWN:
-            return fault.factor * step_s >= timing.stall_limit_s
-        return fault.factor * longest_pass_s(run.scenario) >= RIDES_OUT * timing.stall_limit_s
+            return fault.factor * step_s >= limit_s
+        return fault.factor * longest_pass_s(run.scenario) >= RIDES_OUT * limit_s
     if isinstance(fault, faults.CommonCause) and fault.mode == "raise":
         return True
     if not isinstance(fault, BLOCKS | faults.CommonCause):
@@ -64,7 +66,7 @@ def stops_the_job(run: Run, hit: Injected) -> bool:
         held_s *= 2  # the next retransmission can be as far off as the cut was long
     # The limit runs from the last move. `RIDES_OUT` leaves room for an ordinary pass before it.
     held_s += max(0.0, longest_pass_s(run.scenario) - LONGEST_DEFAULT_PASS_S)
-    return held_s >= RIDES_OUT * timing.stall_limit_s
+    return held_s >= RIDES_OUT * limit_s
 
 
 def causes(run: Run, by_s: float) -> list[Injected]:
@@ -105,7 +107,7 @@ def no_innocent_host(run: Run) -> Iterator[str]:
         has_cause = causes(run, judged.at_s) or long_pauses(run, judged) or judged.bundle.laggard
         if not (
             has_cause
-            or judged.bundle.lost
+            or (judged.bundle.lost and _has_wrong_numbers(run, judged.at_s))
             or _stopped_early(run, judged)
             or run.history.of(Disturbed)
         ):
@@ -113,6 +115,11 @@ def no_innocent_host(run: Run) -> Iterator[str]:
         for finding, innocent in wrongly_named(run, judged):
             verb = "blames" if finding.outcome == "attributed" else "suspects only"
             yield f"verdict {judged.number} {verb} {', '.join(innocent)}, which had no fault"
+
+
+def _has_wrong_numbers(run: Run, by_s: float) -> bool:
+    kinds = faults.WrongNumbers | faults.BadBatch
+    return any(isinstance(hit.fault, kinds) and hit.at_s <= by_s for hit in run.faults.values())
 
 
 def wrongly_named(run: Run, judged: Judgement) -> Iterator[tuple[Finding, list[str]]]:
@@ -133,40 +140,26 @@ def wrongly_named(run: Run, judged: Judgement) -> Iterator[tuple[Finding, list[s
 
 
 def _stopped_early(run: Run, judged: Judgement) -> set[str]:
-    """For an early verdict: the hosts that were stopped as it was drafted, and not only just.
+    """For an early verdict: the hosts that were stopped as it was drafted, for all but the limit.
 
     Whether that was long enough for a plan is checked at the plan.
     """
     if not all(finding.early for finding in judged.verdict.findings):
         return set()
     drafted_s = judged.at_s - EARLY_NEWS_SETTLES * run.job.timing.settle_s
-    # Behind a dead agent, a slow host cannot be told from a stopped one, so it is not named.
     kinds = BLOCKS if judged.verdict.hosts else BLOCKS | faults.CommonCause | faults.Straggler
-    stops = (hit for hit in run.faults.values() if isinstance(hit.fault, kinds))
+    hits = (hit for hit in run.faults.values() if isinstance(hit.fault, kinds))
+    stops = (hit for hit in hits if stops_the_job(run, hit, EARLY_LIMIT_S))
     active = (hit for hit in stops if hit.at_s <= judged.at_s and drafted_s < hit.until_s)
     return {host for hit in active if _shows(run, hit, judged.at_s) for host in hit.targets}
 
 
 def _shows(run: Run, hit: Injected, at_s: float) -> bool:
     """Whether a stop is by then more than a healthy host could show."""
-    if isinstance(hit.fault, faults.Straggler):
-        step_s = hit.fault.factor * run.scenario.timing.step_s
-        is_long = step_s >= RIDES_OUT * run.job.timing.stall_limit_s
-        return hit.fault.factor > HEALTHY_SLOWDOWN or (is_long and _was_unheard(run, hit, at_s))
     if isinstance(hit.fault, faults.HostFreeze | _CUTS):
         return at_s - hit.at_s >= SILENT_FLOOR_S
     floor_s = min(STILL_FLOOR_S, RIDES_OUT * run.job.timing.stall_limit_s)
     return at_s - hit.at_s >= floor_s - longest_pass_s(run.scenario)  # from its last move
-
-
-def _was_unheard(run: Run, hit: Injected, at_s: float) -> bool:
-    """Whether the agent of one of its hosts was dead or cut off within the last stall limit."""
-    return any(
-        isinstance(other.fault, faults.ReporterCrash | faults.MgmtPartition)
-        and other.at_s <= at_s < other.until_s + run.job.timing.stall_limit_s
-        and not set(other.targets).isdisjoint(hit.targets)
-        for other in run.faults.values()
-    )
 
 
 def no_plan_before_its_time(run: Run) -> Iterator[str]:

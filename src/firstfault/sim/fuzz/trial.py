@@ -32,11 +32,10 @@ class TrialResult(Struct, frozen=True):
     diagnosed: int  # those, and the ambiguous ones whose diagnosis convicted just the faulty hosts
     baselines: tuple[bool, ...]  # whether each named a faulty host; () if there is none to name
     verdict_s: float | None  # from the first lasting fault to the first verdict
-    slowest_s: float  # the longest that a stop went without a verdict, on the deadline's clock
+    slowest_s: float  # the longest that a stop went without its verdict, on the deadline's clock
     late: int  # faults whose verdict missed its deadline
     faults: int  # that fired
     simulated_s: float
-    slowest_naming_s: float = 0.0  # as `slowest_s`, but until a verdict named the faulty host
 
     def failed(self, check: str) -> bool:
         return any(violation.startswith(f"{check}:") for violation in self.violations)
@@ -87,7 +86,6 @@ def score(mode: str, label: str, tables: Tables) -> TrialResult:
         late=len(late),
         faults=len(run.faults),
         simulated_s=world.scheduler.now_s - run.zero_s,
-        slowest_naming_s=max((took_s for _, took_s in delays_s(run, to_naming=True)), default=0.0),
     )
 
 

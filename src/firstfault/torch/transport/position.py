@@ -5,6 +5,7 @@ The watcher's tracker calls in here with its own lock held. So nothing may call 
 holds the runtime's lock.
 """
 
+import sys
 import time
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager
@@ -15,6 +16,7 @@ from msgspec.structs import replace
 from firstfault.rank.driver.core import Driver
 from firstfault.rank.progress import Progress
 from firstfault.rank.watch.publisher import Publisher
+from firstfault.torch.refusal import refusal_behind
 
 TICK_S = 0.05  # a backward pass need not show more moves than this
 HELD_AFTER_S = 0.25  # a sum between twins that are level ends sooner
@@ -135,6 +137,8 @@ class Position:
             }
 
     def _take(self, progress: Progress) -> None:
+        if progress.raised_at_s is not None and refusal_behind(sys.last_value):
+            progress = replace(progress, raised_at_s=None)  # it gives its reason as it exits
         with self._lock:
             before, self._watched = self._watched, progress
             if self._is_in_passes and before and not before.pending:

@@ -1,0 +1,44 @@
+"""When the ledger says that hosts dropped out, for a coordinator that has started since.
+
+These are other coordinators' wall times, so they may bring a verdict forward, and never a plan.
+"""
+
+from firstfault import records
+from firstfault.effects import Now
+from firstfault.job.spec import MAX_STALL_LIMIT_S
+from firstfault.job.view import View
+from firstfault.recovery.placement import places_of
+from firstfault.recovery.state import JobState
+
+FOLLOWED_FOR_S = 3 * MAX_STALL_LIMIT_S  # a host that has left, and is not heard
+
+
+class Dates:
+    def __init__(self) -> None:
+        self.sat_out_ns: dict[str, int] = {}  # by host, while a replica sits out for want of it
+        self.left_ns: dict[str, int] = {}  # by host, if a plan has ended its ranks
+
+    def apply(self, entry: records.Entry, state: JobState, before: View) -> None:
+        if isinstance(entry.record, records.SitOut):
+            self.sat_out_ns |= dict.fromkeys(entry.record.hosts, entry.wall_ns)
+        elif isinstance(entry.record, records.Begin):
+            self.left_ns.clear()
+        elif plan := records.plan_of(entry.record):
+            oldest_ns = entry.wall_ns - FOLLOWED_FOR_S * 1e9
+            self.left_ns = {host: ns for host, ns in self.left_ns.items() if ns > oldest_ns}
+            self.left_ns |= dict.fromkeys(ended_by(plan, state, before), entry.wall_ns)
+        out = state.replicas.sitting.keys() & set(state.view.healing) if self.sat_out_ns else set()
+        for host in [h for h in self.sat_out_ns if out.isdisjoint(state.replicas_on([h]))]:
+            del self.sat_out_ns[host]
+
+    def out_s(self, host: str, now: Now) -> float:
+        return max(0.0, (now.wall_ns - self.sat_out_ns.get(host, now.wall_ns)) / 1e9)
+
+
+def ended_by(plan: records.Plan, state: JobState, before: View) -> list[str]:
+    """The hosts whose ranks it ends."""
+    return [
+        before.holder(state.job, place)
+        for place in places_of(state.topology, plan.replicas)
+        if any(replica not in before.parked for replica in state.topology.replicas_at(place))
+    ]

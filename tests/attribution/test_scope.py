@@ -1,0 +1,125 @@
+"""An explanation covers certain ranks for a certain time, and silences nothing else."""
+
+import pytest
+from msgspec.structs import replace
+
+from firstfault.attribution.rules import examine
+from firstfault.evidence.events import Fault
+from firstfault.evidence.positions import NotedRecord, Resending
+from tests.attribution.scene import LONG, Scene, dp
+
+NOTED = NotedRecord("gpu_off_bus", "Xid 79")
+
+
+def edit(scene, event, **changes):
+    scene.events[scene.events.index(event)] = replace(event, **changes)
+
+
+def edit_positions(scene, event, *changes):
+    positions = tuple(replace(event.snapshot.positions[0], **each) for each in changes)
+    edit(scene, event, snapshot=replace(event.snapshot, positions=positions))
+
+
+def dies(scene, rank, kind, after_s):
+    edit(scene, scene.fault(rank, "device", own_words=True, wall_ns=after_s * 10**9), kind=kind)
+
+
+def a_spare_breaks(scene):
+    edit(scene, scene.fault(0, "device"), host="spare0", snapshot=None, fault=Fault("device"))
+
+
+@pytest.mark.parametrize(
+    ("rank", "kind", "after_s", "is_named"),
+    [
+        (4, "ecc_uncorrectable", 1, True),
+        (4, "nvlink_error", 60, True),
+        (1, "ecc_uncorrectable", 60, True),
+        (4, "nvlink_error", 1, False),
+        (1, "nvlink_error", 60, False),
+        (1, "ecc_uncorrectable", 1, False),
+    ],
+)
+def test_an_open_fatal_record_explains_only_the_deaths_that_it_could_cause(
+    rank, kind, after_s, is_named
+):
+    scene = Scene()
+    scene.fault(0, "device")
+    dies(scene, rank, kind, after_s)
+    assert scene.verdict().hosts == ("h0", *[f"h{rank}"] * is_named)
+
+
+def test_a_spares_open_record_hides_no_death():
+    scene = Scene()
+    a_spare_breaks(scene)
+    dies(scene, 1, "ecc_uncorrectable", 1)
+    assert scene.verdict().hosts == ("spare0", "h1")
+
+
+@pytest.mark.parametrize("trouble", [{"stalled_s": 60.0}, {"failure": "a rank has failed"}])
+def test_a_spares_open_record_does_not_leave_a_job_with_no_root_unanswered(trouble):
+    scene = Scene()
+    a_spare_breaks(scene)
+    scene.report(0, dp(0))
+    assert [each.rule for each in examine(scene.bundle(**trouble)).drafts] == [
+        "fatal_record",
+        "no_root",
+    ]
+
+
+def test_a_noted_record_does_not_explain_a_wait_for_a_file():
+    scene = Scene()
+    edit_positions(scene, scene.report(2, enqueued=2, noted=NOTED), {"blocked_on": "file"})
+    scene.others_wait_on_rank_2()
+    assert [each.rule for each in scene.verdict().findings] == ["blocked"]
+
+
+def test_a_pause_beside_a_noted_record_may_still_end():
+    scene = Scene(timeout_s=600)
+    scene.report(2, enqueued=2, still_s=51, noted=NOTED)
+    scene.others_wait_on_rank_2(still_s=51)
+    (finding,) = scene.verdict().findings
+    assert (finding.claim, finding.may_resume) == ("fault", True)
+
+
+@pytest.mark.parametrize(("other", "named"), [("unknown", ("h1",)), ("thread", ()), ("file", ())])
+def test_a_wait_for_a_file_does_not_excuse_a_neighbours_hang(other, named):
+    scene = Scene()
+    scene.job = replace(scene.job, ranks_per_host=2, hosts=scene.job.hosts[:3])
+    hung, waits = {"rank": 2, "blocked_on": other}, {"rank": 3, "blocked_on": "file", "still_s": 7}
+    edit_positions(scene, scene.report(1, enqueued=2), hung, waits)
+    for place in (0, 2):
+        twins = ({"rank": 2 * place + stage, "pending": (dp(stage),)} for stage in (0, 1))
+        edit_positions(scene, scene.report(place), *twins)
+    assert scene.verdict().hosts == named
+
+
+def test_a_script_that_has_yet_to_communicate_has_no_deadline():
+    scene = Scene(timeout_s=600)
+    scene.job = replace(scene.job, elastic=False)
+    for rank in range(6):
+        scene.report(rank, state="loading", enqueued=0, step=0, still_s=49)
+    assert scene.verdict(stalled_s=49.0, overdue_s={-1: 49.0}) is None
+
+
+def test_a_witness_that_dies_with_its_twin_shows_a_bad_batch():
+    scene = Scene()
+    scene.view = replace(scene.view, generations={2: 1}, epoch=1)
+    scene.fault(0, "exception", signature="bad")
+    edit_positions(
+        scene, scene.fault(4, "exception", signature="bad", generation=1), {"joining": True}
+    )
+    scene.report(2, dp(0))
+    verdict = scene.verdict()
+    assert (verdict.hosts, verdict.findings[0].rule) == ((), "recurring_error")
+
+
+@pytest.mark.parametrize(
+    ("senders", "answer"), [((0, 4), ("attributed", "h2")), ((0,), ("ambiguous", "h0", "h2"))]
+)
+def test_dead_paths_that_meet_at_one_host_name_it(senders, answer):
+    scene = Scene()
+    for rank in (0, 2, 4):
+        probes = {f"h{other}": ("answered", LONG) for other in (0, 2, 4) if other != rank}
+        stuck = (Resending("h2", 0.0, LONG),) * (rank in senders)
+        scene.report(rank, dp(0), probes=probes, resending=stuck)
+    assert scene.answer() == answer

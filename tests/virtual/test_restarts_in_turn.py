@@ -1,0 +1,41 @@
+"""A stall keeps its age while coordinators and agents restart, and an outage keeps its scope."""
+
+import pytest
+
+from tests.virtual.scenes import fault
+from tests.virtual.test_stall_clock import play
+
+
+def in_turn(from_s):
+    coordinators = (
+        fault("coord_crash", f"c{n}", id=f"c{n}", at_s=from_s + 6 * n, for_s=1.0) for n in range(3)
+    )
+    agents = fault("reporter_crash", "h0", "h1", "h2", "spare0", "spare1", stand_in=False)
+    return *coordinators, agents | {"at_s": from_s + 20, "for_s": 1.0}
+
+
+def named_at_s(outcome, host):
+    return next(each.at_s for each in outcome.verdicts if host in each.hosts)
+
+
+@pytest.mark.parametrize("elastic", [True, False])
+@pytest.mark.parametrize("kind", ["host_crash", "host_freeze", "gpu_hang", "nic_down", "path"])
+def test_restarts_in_turn_do_not_put_off_the_naming(kind, elastic):
+    stop = fault(*("path_blackhole", "h2") if kind == "path" else (kind,), "h3", at_s=5.0)
+    outcome = play(stop, *in_turn(25.0), duration_s=110, elastic=elastic, spares=2)
+    assert named_at_s(outcome, "h3") <= 5 + 60
+    assert all(plan.at_s >= 5 + 49 for plan in outcome.plans)
+
+
+def test_a_dead_host_that_another_faults_plan_replaced_is_named_by_new_coordinators():
+    faults = fault("host_crash", "h3", at_s=5.0), fault("gpu_fatal", "h2", at_s=8.0)
+    restart = fault("coord_crash", "all", at_s=12.0, for_s=1.0)
+    assert named_at_s(play(*faults, restart, duration_s=80, spares=2), "h3") <= 5 + 60
+
+
+@pytest.mark.parametrize(("last_s", "plans"), [(75, 0), (200, 1)])
+def test_the_last_port_to_return_from_a_whole_outage_gets_the_stall_limit_again(last_s, plans):
+    rest = fault("nic_down", "h0..h4", "spare0", "spare1", at_s=5.0, for_s=55)
+    last = fault("nic_down", "h5", id="last", at_s=5.0, for_s=last_s)
+    outcome = play(rest, last, duration_s=125, dp=3, spares=2)
+    assert [plan.at_s >= 5 + 55 + 50 for plan in outcome.plans] == [True] * plans
