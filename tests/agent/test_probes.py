@@ -65,3 +65,32 @@ def test_an_answer_that_a_starved_prober_has_yet_to_read_is_no_silence(late_s, r
     driver.do("on_datagram", "h1", Pong(0))
     driver.wait(0.1)
     assert next(shot.probes for shot in driver.snapshots() if shot.probes)[0].result == result
+
+
+def test_a_lost_ping_whose_handshake_is_answered_does_not_make_an_open_path_look_new():
+    driver = Driver.training()
+    for second in range(20):
+        driver.do("on_message", "c0", Ask(probe=("h1",)))
+        before = len(pinged(driver))
+        while second == 15 and len(pinged(driver)) < before + 2:
+            driver.wait(0.01)
+        driver.do("on_answer", "h1")
+        wait_with_answers(driver, 1)
+    (probe,) = driver.beat.probes
+    assert probe.result == "answered" and probe.for_s > 19
+
+
+@pytest.mark.parametrize("answered_s", [0, 1], ids=["as it heals", "afterwards"])
+def test_a_healed_path_is_recovering_though_its_targets_agent_is_late(answered_s):
+    driver = Driver.training()
+    driver.block(0)
+    driver.is_connected = False
+    driver.wait(8)
+    wait_with_answers(driver, answered_s)
+    before = len(pinged(driver))
+    while len(pinged(driver)) < before + 2:
+        driver.wait(0.01)
+    driver.do("on_answer", "h1")
+    wait_with_answers(driver, 3)
+    probes = driver.snapshots()[-1].probes
+    assert [(each.result, each.recovering) for each in probes] == [("answered", True)]

@@ -84,12 +84,14 @@ def test_a_short_outage_that_would_roll_back_is_waited_out(start):
 
 def test_the_breaker_holds_drains_and_delays_no_swap(start):
     site = start(pp=1, spares=6)
+    broken = []
     for _ in range(6):
-        site.log_kernel(broken := site.holder(1), XID_79)
-        site.until("rank 1 moves", lambda broken=broken: site.holder(1) != broken)
+        broken.append(site.holder(1))
+        site.log_kernel(broken[-1], XID_79)
+        site.until("rank 1 moves", lambda: site.holder(1) not in broken)
     site.is_well()
 
     assert sorted(site.aside().values()) == ["held"] * 2 + ["quarantined"] * 4
-    site.until("four are drained", lambda: site.drained() == ["h1", "s0", "s1", "s2"])
+    site.until("four are drained", lambda: site.drained() == sorted(broken[:4]))
     assert "breaker" in site.command("status", statuses=(4,))
     assert site.restarted() == [1]

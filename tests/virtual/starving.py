@@ -3,9 +3,10 @@
 A starved process sleeps for a random time, runs for a moment, and sleeps again. Whatever falls due
 while it sleeps waits, in order. Its kernel answers handshakes meanwhile, and its clock runs.
 
-    python -m tests.virtual.starving MODE FIRST_SEED RUNS
+    python -m tests.virtual.starving MODE FIRST_SEED RUNS [long]
 
 runs the fuzzer's scenarios with starved agents, coordinators or both, and prints the wrong answers.
+Sleeps last up to half the job's time-out, or with `long` up to three stall limits.
 """
 
 import sys
@@ -88,17 +89,21 @@ def wrong_answers(scenario):
     return [text for text in violations(run) if text.startswith(WRONG) or "Traceback" in text]
 
 
-def drawn(mode, seed):
+def drawn(mode, seed, is_long=False):
     draw, tables = Random(seed), modes.draw(mode, seed).tables
     last_s = max((fault.get("at_s", 0) for fault in tables["fault"]), default=0)
     tables["duration_s"] = min(tables["duration_s"], last_s + 200)
     who, longest_s = draw.choice(list(KINDS)), draw.choice((0.5, 1.5, 4.0, 10.0))
-    longest_s = min(longest_s, tables["timing"]["collective_timeout_s"] / 2)  # or it is a freeze
-    return validate(tables, Scenario), who, longest_s, draw.choice((0.3, 1.0))
+    longest_s = min(longest_s, tables["timing"]["collective_timeout_s"] / 2)
+    scenario, share = validate(tables, Scenario), draw.choice((0.3, 1.0))
+    if is_long:
+        longest_s = draw.choice((1.5, 3.0)) * scenario.spec().timing.stall_limit_s
+        share = draw.choice((0.1, 0.3, 1.0))
+    return scenario, who, longest_s, share
 
 
-def trial(mode, seed):
-    scenario, who, longest_s, share = drawn(mode, seed)
+def trial(mode, seed, is_long=False):
+    scenario, who, longest_s, share = drawn(mode, seed, is_long)
     with starved(KINDS[who], longest_s, seed, share):
         found = wrong_answers(scenario)
     limit_s = scenario.timing.collective_timeout_s
@@ -113,6 +118,6 @@ if __name__ == "__main__":
     mode, first, runs = sys.argv[1], int(sys.argv[2]), int(sys.argv[3])
     with Pool(4) as pool:
         for line in pool.imap_unordered(
-            _trial, ((mode, seed) for seed in range(first, first + runs))
+            _trial, ((mode, seed, "long" in sys.argv) for seed in range(first, first + runs))
         ):
             print(line, flush=True)

@@ -173,7 +173,7 @@ def _judge_path(case: Case, ends: tuple[str, ...], is_mending: bool) -> Results:
     facts, reach, timing = case.facts, case.reach, case.facts.timing
     yield Need(witnesses=ends)
     yield Need(probers=ends, targets=ends)  # either end may lose its agent before the limit
-    timed = ((_cut_s(case, by, probe), by, probe) for by, probe in reach.between(*ends))
+    timed = ((_path_s(case, by, probe), by, probe) for by, probe in reach.between(*ends))
     window_s, prober, probe = max(timed, key=lambda each: each[:2])
     doubtful = [end for end in ends if not reach.answers_others(end, probe.for_s)]
     # A tiny job has no third host to ask. Even so, a refusal may be older than the silence.
@@ -282,6 +282,16 @@ def _cut_s(case: Case, prober: str, probe: Probe) -> float:
         if waiter.still_s <= probe.for_s + unprobed_s:
             window_s = max(window_s, waiter.still_s - min(waiter.usual_s, MAX_SETTLING_S))
     return window_s - timing.ping_s  # it may have opened since the last ping
+
+
+def _path_s(case: Case, prober: str, probe: Probe) -> float:
+    """An agent counts only its waking time. If that was all a cut, its kernel's count will do."""
+    facts, window_s = case.facts, _cut_s(case, prober, probe)
+    resending = facts.snapshots[prober].resending
+    stuck_s = max((each.stuck_s for each in resending if each.host == probe.host), default=0.0)
+    still_s = max((each.still_s for each in facts.positions_on(prober)), default=stuck_s)
+    has_slept = stuck_s > still_s + facts.timing.stall_limit_s
+    return stuck_s if has_slept and still_s <= window_s + facts.timing.settle_s else window_s
 
 
 def _holds_traffic(case: Case, one: str, other: str) -> bool:

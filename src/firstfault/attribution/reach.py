@@ -94,6 +94,11 @@ class Reach:
         recent = ["answered", *(["refused"] if during_s > REFUSAL_GAP_S + timing.ping_s else [])]
         return any(each.result in recent and each.for_s >= 2 * timing.ping_s for each in results)
 
+    def kernel_answers(self, host: str) -> bool:
+        """Of a silent host. A coordinator that has just started has only the probes' word."""
+        probes = self.probes.get(host, {}).values()
+        return self._facts.silences[host].kernel_answers or any(p.kernel_answers for p in probes)
+
     def is_mute(self, host: str) -> bool:
         """Whether its agent is stalled, so that a failed probe says nothing of the path to it."""
         silence = self._facts.silences.get(host)

@@ -87,7 +87,7 @@ def _one_of_several(case: Case, host: str) -> Draft | None:
     """If only its agent is shown to be away, its ranks may be another host's victims."""
     facts, nodes = case.facts, _owed(case, host)
     nodes = [n for n in nodes if facts.silences.keys() >= {*facts.hosts(n.blockers)}]
-    if not (facts.silences[host].kernel_answers and nodes):
+    if not (case.reach.kernel_answers(host) and nodes):
         return None
     others = sorted({*other_suspects(case, nodes, facts.ranks_on(host))} - {host})
     waiter = max((each for node in nodes for each in node.waiters), key=lambda each: each.still_s)
@@ -147,7 +147,7 @@ def _timed(case: Case, host: str) -> _Absence:
     unheard_s = silence.for_s - facts.timing.unseen_s
     agreed_s = median([unheard_s, max(probe.for_s for probe in failed.values()), waited_s])
     missed_s = inf
-    if silence.kernel_answers:
+    if case.reach.kernel_answers(host):
         missed_s = _missed_s(case, host)
         timers += [node.lowest for node in case.open_ended_by_host.get(host, ())][:1]
     # Its own word about its port needs no second clock.
@@ -212,9 +212,11 @@ def _in_trouble(case: Case) -> set[str]:
     facts, reach = case.facts, case.reach
     found = {host for hosts, _ in case.open_ends() for host in hosts}
     found.update(facts.faulted, *(each.hosts for each in facts.ruled))
+    mixed = (node for node in case.graph.nodes if node.mixed and node.is_collective)
+    found.update(facts.hosts(waiter.rank for node in mixed for waiter in node.unordered))
     for host, results in reach.probes.items():
         is_gone = host in facts.silences and not reach.is_up(host)
         probers = () if host in facts.silences else results
         if is_gone or not all(reach.is_open(prober, host) for prober in probers):
             found.add(host)
-    return found - {host for host, silence in facts.silences.items() if silence.kernel_answers}
+    return found - set(filter(reach.kernel_answers, facts.silences))

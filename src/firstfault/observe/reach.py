@@ -19,6 +19,7 @@ host is no longer taken to be cut off once the job has taken steps that needed i
 Pings of an agent that is only late count for nothing (`late_agents`).
 
 A host is *gone*, with no such doubt, if its kernel answers the handshakes of neither of two others.
+One that is cut off is only *mute* if its kernel does answer. Then nothing is known of its ranks.
 
 A host that is out of the view is *apart* while a path that it would need is known to be dead. Its
 replica is not admitted, and that path is probed for as long.
@@ -69,6 +70,7 @@ class Reach:
         self.reached: set[str] = set()  # hosts that respond to a probe
         self.in_doubt = False  # a host is being probed, and may turn out to be cut off
         self.gone: set[str] = set()  # among those that are away
+        self.mute: set[str] = set()  # likewise
 
     @property
     def wake_at(self) -> float:
@@ -160,11 +162,12 @@ class Reach:
         for host in sorted(self.gone):
             cut.setdefault(host, "it has gone silent on both networks")
             self._asleep_since_s.pop(host, None)
-        needed = min(WITNESSES_NEEDED, len(self._heard_at_s))
+        needed, shown = min(WITNESSES_NEEDED, len(self._heard_at_s)), set(cut)
         for host, probers in failed.items():
             is_silent = not (self.is_heard(host) or host in reached or host in served)
             if is_silent and trains(host) and len(probers) >= needed:
                 cut.setdefault(host, "it has gone silent on both networks")
+        self.mute = self._kernels_up(cut.keys() - shown)
         doubted = [h for h in failed if h not in cut and trains(h) and self.is_heard(h)]
         polls = self._polls(doubted, failed, passed)
         for host in (host for host, poll in polls.items() if poll.is_lost):
@@ -178,7 +181,7 @@ class Reach:
         self.weak -= cut.keys() - self.away
         self.cut_off = cut | self._ends_of(paths, polls, passed)
         is_polling = not all(poll.is_over or poll.is_lost for poll in polls.values())
-        self.in_doubt = bool(paths or is_polling or set(unheard) - reached - served)
+        self.in_doubt = bool(paths or is_polling or set(unheard) - reached - served - self.mute)
         first = self._one_of_each_replica(unheard, reached)
         unplugged = filter(trains, self._unplugged)
         targets = list(dict.fromkeys([*first, *unplugged, *polls, *open_ends, *unheard]))
@@ -230,6 +233,11 @@ class Reach:
         awake = (hosts for by, hosts in self._unanswered.items() if self._is_a_witness(by))
         handshakes = Counter(host for hosts in awake for host in hosts)
         return {host for host in suspects if handshakes[host] >= WITNESSES_NEEDED}
+
+    def _kernels_up(self, hosts: set[str]) -> set[str]:
+        probes = (probe for each in self._probes.values() for probe in each) if hosts else ()
+        up = {probe.host for probe in probes if probe.kernel_answers}
+        return {h for h in hosts if h in up or self._roster.kernel_answers(h, self._now_s)}
 
     def _trains(self, host: str) -> bool:
         state = self._state

@@ -153,7 +153,8 @@ class Holds:
         own |= state.replicas_on(_leads(verdict))
         if any(map(has_record, verdict.findings)) or not own.isdisjoint(state.replicas.sitting):
             return False
-        if any(map(is_away, verdict.findings)) and not own.isdisjoint(state.view.healing):
+        is_a_cut = any(map(is_away, verdict.findings)) and not incident.restarted
+        if is_a_cut and not own.isdisjoint(state.view.healing):
             return False  # only training shows a cut to be over, as probes lapse with coordinators
         if roster.motion.moved_at_s <= watch.since_s:
             return False

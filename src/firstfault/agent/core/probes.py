@@ -6,7 +6,8 @@
   lateness counts, and it must have pinged `MIN_PINGS` times, each in another turn of its loop.
 - Nor does a late target. So a ping that follows an unanswered one goes with a handshake, and if the
   kernel answers that, the probe has no result and slows down. Only where coordinators miss the
-  target's agent as well is it silent, since its host may have frozen. The result then says so.
+  target's agent as well is it silent, since its host may have frozen. The result then says so,
+  and stands until the target answers, so that an outage of the coordinators does not reset its age.
 - A *standing* probe is one that nobody has asked for. It is slower, and is told of only if it
   fails. So a cut is on record, even one that kept the coordinators from asking.
 - An ask lasts twice `settle_s`. A silent target is probed on until it answers, or for twice the
@@ -59,6 +60,7 @@ class _Target:
         self.late_s = 0.0  # how late this agent has been since then, short of a pause
         self.kernel_answered_at: int | None = None  # the count of those pings, when it last did
         self.result: Result | None = None
+        self.last_result: Result | None = None  # kept while its kernel alone answers
         self.was_unsent = False  # the first report does not wait for its result
         self.since_s = 0.0
         self.crossed = 0
@@ -69,6 +71,10 @@ class _Target:
     @property
     def is_evidence(self) -> bool:
         return self.purpose == Purpose.EVIDENCE
+
+    @property
+    def is_mute(self) -> bool:
+        return self.result == "silent" and self.kernel_answered_at is not None
 
     def stop_waiting(self) -> None:
         self.unanswered_at_s, self.unanswered, self.late_s = None, 0, 0.0
@@ -126,10 +132,11 @@ class Prober:
         target = self._targets.get(host)
         if target is None:
             return False
-        target.stop_waiting()
         if target.purpose == Purpose.STANDING:
             target.ping_at_s = now_s + self.timing.settle_s
-        return self._set(target, result, now_s)
+        report = self._set(target, result, now_s)
+        target.stop_waiting()
+        return report
 
     def note_missed(self, host: str, now_s: float) -> None:
         if target := self._targets.get(host):
@@ -140,10 +147,12 @@ class Prober:
         target = self._targets.get(host)
         if target is None or target.unanswered < 2 or target.result == "refused":
             return False
-        if self._lasts(target.missed_at_s, now_s):
-            is_news = target.result == "silent" and target.kernel_answered_at is None
+        if target.is_mute or self._lasts(target.missed_at_s, now_s):
+            is_news = target.result == "silent" and not target.is_mute
             target.kernel_answered_at = target.unanswered
             return is_news
+        if target.result == "silent":
+            self._recover(target, now_s)
         was_told = target.is_evidence and target.result is not None
         target.result, target.ping_at_s = None, now_s + self.timing.settle_s
         return self.on_unsent(host) or was_told
@@ -207,7 +216,7 @@ class Prober:
                 target.result,
                 self._pauses.awake_s(target.since_s, now_s),
                 recovering=target.recovered_at_s is not None,
-                kernel_answers=target.result == "silent" and target.kernel_answered_at is not None,
+                kernel_answers=target.is_mute,
             )
             for host, target in sorted(self._targets.items())
             if target.result
@@ -253,20 +262,26 @@ class Prober:
         if target.result == result:
             return False
         changed = target.is_evidence and (target.result is not None or target.was_unsent)
-        target.recovered_at_s = None
+        if target.result or result != "answered":  # or else its agent was only late
+            target.recovered_at_s = None
         only_held_back = result == "refused" and since_s - target.since_s < REFUSAL_GAP_S
-        if target.result == "silent" and not only_held_back:
-            # Probing starts only once ranks have waited, so the cut is older than the silence.
-            cut_s = since_s - target.since_s + 2 * self.timing.settle_s
-            target.recovered_at_s = since_s + min(cut_s, MAX_BACK_OFF_S)
-            target.confirm_at_s = since_s + self.timing.settle_s + PAST_S
-        target.result, target.since_s, target.crossed = result, since_s, 0
+        if target.result == "silent" and not only_held_back and target.kernel_answered_at is None:
+            self._recover(target, since_s)
+        if not result == target.last_result == "answered":  # one lost ping is no cut
+            target.since_s = since_s
+        target.result, target.last_result, target.crossed = result, result, 0
         target.relayed = ()  # a host that has stopped answering may have moved on
         # A host with no agent is no cut, so only a coordinator's check makes anything of it.
         has_failed = result == "silent" or (result == "refused" and target.purpose == Purpose.CHECK)
         if has_failed and not target.is_evidence:
             target.purpose, changed = Purpose.EVIDENCE, True
         return self._are_first_results_in() or changed
+
+    def _recover(self, target: _Target, now_s: float) -> None:
+        # Probing starts only once ranks have waited, so the cut is older than the silence.
+        cut_s = now_s - target.since_s + 2 * self.timing.settle_s
+        target.recovered_at_s = now_s + min(cut_s, MAX_BACK_OFF_S)
+        target.confirm_at_s = now_s + self.timing.settle_s + PAST_S
 
     def _are_first_results_in(self) -> bool:
         targets = self._targets.values()

@@ -114,6 +114,7 @@ def check_unseen_stall(finding: Finding, proof: Proof, evidence: Evidence) -> No
         results = (probe.result for probe in evidence.probes.get(host, {}).values())
         is_up = evidence.silences[host].served or any(each != "silent" for each in results)
         is_up |= evidence.silences[host].kernel_answers
+        is_up |= any(probe.kernel_answers for probe in evidence.probes.get(host, {}).values())
         require(is_up, f"nothing shows that {host} is up")
     if proof.waiter is None:
         silences = [evidence.silences.get(host) for host in finding.hosts]

@@ -8,6 +8,7 @@ A replica *sits out* as soon as one of these holds, whether or not anyone waits 
 | Suspended | The kernel has stopped running a process of its, and most replicas have none such |
 | Gone | The kernel of one of its hosts does not answer (`reach`) |
 | Cut off | A host of its seems to be out of reach, and ranks are late for want of it |
+| Mute | The same, but its kernel answers. No stand-in has, and probes have found no other cause |
 | Unformed | It has just been admitted, and its twins have long waited to form a group with it |
 | Unstarted | A host of its has no agent to start its ranks, and all the others have long waited |
 | Stopped | A rank has been still for well over what it needed, and most twins got past that point |
@@ -138,7 +139,9 @@ class SitOuts:
         state, reach = self._state, self._reach
         cut_off = {
             replica: Cause(host, why)
-            for host, why in sorted(reach.cut_off.items(), key=lambda each: each[0] in reach.gone)
+            for host, why in sorted(
+                reach.cut_off.items(), key=lambda x: (x[0] not in reach.mute, x[0] in reach.gone)
+            )
             for replica in state.replicas_on([host])
             if state.view.trains(replica)
         }
@@ -150,13 +153,26 @@ class SitOuts:
         if cut_off and self._all_wait_for(cut_off, troubles):
             # If another cause explains the wait, nothing shows that a silent agent's ranks stopped.
             shown = {r: each for r, each in cut_off.items() if reach.is_heard(each.host)}
-            causes = (shown | causes) if causes else cut_off
+            causes = (shown | causes) if causes else self._likeliest(cut_off, troubles)
         found = set(causes.values())  # a host that is cut off takes all of its replicas with it
         causes = {replica: cause for replica, cause in cut_off.items() if cause in found} | causes
         causes = self._unstarted(troubles) | causes
         is_explained = bool(causes or cut_off or reach.in_doubt)
         unexplained = {} if is_explained else troubles
         return causes | self._left_behind(unexplained) | self._unformed(unexplained)
+
+    def _likeliest(
+        self, cut_off: dict[int, Cause], troubles: dict[int, Trouble]
+    ) -> dict[int, Cause]:
+        """A mute host may only have a stalled agent, so it explains a wait if nothing else can."""
+        reach, roster = self._reach, self._roster
+        if surer := {r: each for r, each in cut_off.items() if each.host not in reach.mute}:
+            return surer
+        waits = (each for trouble in troubles.values() for each in trouble.first_late("across"))
+        is_probed = any(self._heard.still_s(*each) >= self._limits.probed_s for each in waits)
+        silent_s = min(roster.silent_s(each.host, self._looked_at_s) for each in cut_off.values())
+        is_its_own = is_probed and silent_s >= self._limits.probed_s and not reach.in_doubt
+        return cut_off if is_its_own else {}
 
     def _suspended(self, troubles: dict[int, Trouble]) -> dict[int, Cause]:
         """A scheduler may suspend the whole job, and wake it, though not all in one instant."""

@@ -22,6 +22,8 @@ class Limits:
         self.suspended_s = self._floor_s / 2  # a profiler stops a process for less
         self.lull_s = self._floor_s / 2  # a shorter stillness is not worth telling twins of
         self.forming_s = timing.stall_limit_s / 2  # a first communicator can be slow to make
+        # A wait this long has been reported, and probes have then had time to find a cut behind it.
+        self.probed_s = min(2 * timing.settle_s, self.forming_s)
         self.warm_up_s = timing.step_s  # for a process that has not yet been through a step
 
     def late_s(self, needed_s: float) -> float:
