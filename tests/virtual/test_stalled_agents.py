@@ -4,7 +4,10 @@ import pytest
 
 from firstfault.agent.core.contract import NoInventory
 from firstfault.agent.shell.sentry import STALLED_S
+from firstfault.records import SitOut
+from firstfault.sim.checker.run import Run
 from firstfault.sim.virtual.host import STAND_IN_S, Host, Kernel
+from firstfault.sim.virtual.run import run
 from tests.virtual.scenes import fault, scene
 from tests.virtual.test_innocents import answers
 
@@ -64,3 +67,17 @@ def test_it_is_not_named_beside_trouble_that_hides_its_ranks_work(monkeypatch, o
         duration_s=45,
     )
     assert not any("h1" in answer for answer in answers(scenario))
+
+
+@pytest.mark.parametrize("gap_s", [0.0, 0.3, 1.0])
+def test_its_replica_does_not_sit_out_for_a_path_that_has_died_elsewhere(monkeypatch, gap_s):
+    stall_agents(monkeypatch)
+    scenario = scene(
+        fault("reporter_crash", "h1", at_s=5.0, for_s=8),
+        fault("path_blackhole", "h2", "h3", at_s=5.0 + gap_s, for_s=8),
+        job={"tp": 1, "pp": 1, "dp": 4, "ranks_per_host": 1, "spares": 0},
+        timing={"step_s": 0.3, "told_step_s": 2.0, "collective_timeout_s": 600.0},
+        duration_s=13,
+    )
+    made = (each.record for each in Run(scenario, run(scenario)).decisions)
+    assert [each.replicas for each in made if isinstance(each, SitOut)] in ([(2,)], [(3,)])

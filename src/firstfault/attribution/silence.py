@@ -219,4 +219,4 @@ def _in_trouble(case: Case) -> set[str]:
         probers = () if host in facts.silences else results
         if is_gone or not all(reach.is_open(prober, host) for prober in probers):
             found.add(host)
-    return found - set(filter(reach.kernel_answers, facts.silences))
+    return found - {host for host in facts.silences if reach.kernel_answers(host)}

@@ -290,15 +290,17 @@ class Reach:
             probe.host
             for probes in self._probes.values()
             for probe in probes
-            if probe.recovering and probe.for_s < self._roster.timing.probe_timeout_s
+            if probe.result != "silent" and probe.for_s < self._roster.timing.probe_timeout_s
         }
+        carrying = {(by, p.host) for by, ps in self._probes.items() for p in ps if p.kernel_answers}
         for host, probers in failed.items():
             if host in cut or not self._trains(host):
                 continue
             if (host not in reached or host in waking) and not self.is_heard(host):
                 continue
             for prober, for_s in probers.items():
-                if prober not in cut and self._trains(prober) and self._talk(host, prober):
+                is_shut = prober not in cut and (prober, host) not in carrying
+                if is_shut and self._trains(prober) and self._talk(host, prober):
                     others_reach = alone or (host in reached and prober in reached)
                     yield (prober, host), others_reach and for_s >= settled_s
 
