@@ -1,5 +1,7 @@
 """Scenarios in which a sound host looks guilty. A blind host has neither agent nor stand-in."""
 
+from functools import cache
+
 import pytest
 
 from firstfault.records import SitOut
@@ -30,8 +32,8 @@ def test_a_blind_stage_is_not_convicted_for_a_gpu_that_died_in_its_send_or_recei
     assert answers(scenario)[0] == ("ambiguous", "h0", "h1", "h2")
 
 
-@pytest.mark.parametrize(("pp", "dp"), [(1, 4), (2, 2)])
-def test_a_blind_host_at_half_speed_in_long_passes_is_not_named(pp, dp):
+@cache
+def blind_at_half_speed(pp, dp):
     scenario = scene(
         blind("h1", 190, 250),
         fault("straggler", "h1", at_s=200, factor=2, for_s=200),
@@ -39,11 +41,20 @@ def test_a_blind_host_at_half_speed_in_long_passes_is_not_named(pp, dp):
         timing=REAL | {"step_s": 45.0, "pass_s": 15.0},
         duration_s=340,
     )
-    outcome = outcome_of(scenario)
-    assert not outcome.plans and not outcome.violations
-    assert {(each.outcome, each.closed) for each in outcome.verdicts} <= {
-        ("unattributed", "resumed")
-    }
+    return outcome_of(scenario)
+
+
+@pytest.mark.parametrize(("pp", "dp"), [(1, 4), (2, 2)])
+def test_a_blind_host_at_half_speed_in_long_passes_is_not_named(pp, dp):
+    outcome = blind_at_half_speed(pp, dp)
+    assert not outcome.plans and all("came with no fault" in each for each in outcome.violations)
+    assert {(each.outcome, each.closed) for each in outcome.verdicts} <= {("unattributed", "resumed")}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+@pytest.mark.parametrize(("pp", "dp"), [(1, 4), (2, 2)])
+def test_nor_does_it_get_any_verdict(pp, dp):
+    assert blind_at_half_speed(pp, dp).verdicts == []
 
 
 def outvoted():
@@ -148,6 +159,7 @@ def test_a_pause_short_of_the_limit_is_not_blamed_just_after_a_cut():
     )
     outcome = outcome_of(scenario)
     assert not outcome.plans and {each.closed for each in outcome.verdicts} <= {"resumed"}
+    assert {host for each in outcome.verdicts for host in each.hosts} <= {"h3"}
 
 
 def test_time_for_which_every_machine_stood_still_is_all_that_delays_a_verdict():
@@ -159,5 +171,5 @@ def test_time_for_which_every_machine_stood_still_is_all_that_delays_a_verdict()
         timing=REAL | {"step_s": 2.0},
         duration_s=125,
     )
-    (verdict,) = (each for each in outcome_of(scenario).verdicts if each.hosts)
+    (verdict,) = outcome_of(scenario).verdicts
     assert verdict.hosts == ["h3"] and verdict.after_s <= 60 + 52

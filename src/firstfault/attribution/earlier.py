@@ -14,8 +14,9 @@ def answers(facts: Facts, circle: int) -> bool:
 
 
 def unnamed(facts: Facts) -> set[int]:
-    """The circles whose stall has an open verdict that only says that no root is known."""
-    rootless = (each for each in facts.bundle.ruled if each.rule == "no_root")
+    """The circles whose stall has an open verdict that knows no root, or doubts a lone one."""
+    stalls = (each for each in facts.bundle.ruled if each.trouble == "stalled")
+    rootless = (each for each in stalls if each.rule == "no_root" or len(each.among) == 1)
     return set[int]().union(*(facts.circles(each.among) or {TRAINING} for each in rootless))
 
 

@@ -42,7 +42,7 @@ def no_root(case: Case) -> Results:
     timeout_s = min(map(facts.timeout_s, waiters), default=timing.collective_timeout_s)
     patience_s = PATIENCE_TIMEOUTS * timeout_s + timing.step_s
     # Operators have an answer already if a root is named, though its evidence may be out of sight.
-    answered = case.reach.recovering or any(ruled.hosts for ruled in facts.ruled)
+    answered = case.reach.recovering or any(ruled.hosts for ruled in facts.bundle.ruled)
     if stalled_s < (patience_s if answered else min(patience_s, MAX_WAIT_S)):
         return
     # Hosts that fall silent together wait a moment past the limit, to share one verdict.
