@@ -429,6 +429,9 @@ class Agent:
         fatal = self._hardware.fatal or next(iter(self._hardware.links), None)
         if not held and fatal and not self._recorder.faults:
             self._triage.repeat(fatal, now)  # a power loss or a restore may have taken its event
+        elif not held and (noted := self._hardware.deferred):
+            snapshot = self._reporter.snapshot(now)
+            self._recorder.urgent("hardware", noted.kind, noted.line, now, snapshot=snapshot)
         self._obey(now)
         return True
 
