@@ -298,6 +298,7 @@ def _judge_together(case: Case, circle: int, stuck: list[Position]) -> Results:
         summary += f", after step {first.step}"
     elif len(stuck) == 1 and case.controls.may_await_data(first):
         summary = f"the pipeline waits for rank {first.rank} on {host}, which may wait for data"
+        yield Need(ages=[host])
     if waits_beyond_its_host(first):
         summary += f"; rank {first.rank} waits for {_awaited(first)}"
     if circle == TRAINING and (unasked := facts.bundle.unasked):
