@@ -34,7 +34,7 @@ def long_section(seconds: float) -> Iterator[None]:
     if not seconds >= 0:
         raise ValueError(f"a long section lasts a number of seconds, not {seconds!r}")
     publisher = _publisher()
-    with (publisher.tracker.long_section if publisher else _elastic_section)(float(seconds)):
+    with (publisher.tracker.declared_section if publisher else _elastic_section)(float(seconds)):
         yield
 
 

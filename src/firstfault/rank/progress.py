@@ -51,3 +51,4 @@ class Progress(Struct, frozen=True, array_like=True, gc=False):
     # When its main thread last moved, if only others have since, and it waits for none of them.
     main_moved_at_s: float | None = None
     raised_at_s: float | None = None  # when an uncaught exception ended its script
+    is_declared: bool = False  # the script itself has asked for its allowance

@@ -89,6 +89,7 @@ class Tracker:
         self._raised_at_s: float | None = None
         self._queued: set[Call] = set()
         self._section_ends_s: list[float] = []
+        self._declared: list[float] = []
         self._step: int | None = None
         self._stepped_at_s = 0.0
         self._trained = False
@@ -273,6 +274,17 @@ class Tracker:
                 self.move()
 
     @contextmanager
+    def declared_section(self, seconds: float) -> Iterator[None]:
+        """One that the script has asked for itself, and in which it may do nothing at all."""
+        self._declared.append(seconds)
+        try:
+            with self.long_section(seconds):
+                yield
+        finally:
+            self._declared.pop()
+            self.move()
+
+    @contextmanager
     def awaiting_key(self, key: str) -> Iterator[None]:
         """This is no move, or a script that polls a store for ever would never be seen to stop."""
         try:
@@ -408,5 +420,6 @@ class Tracker:
                 blocked_name=self._key,
                 main_moved_at_s=self._outrun_since_s(),
                 raised_at_s=self._raised_at_s,
+                is_declared=bool(self._declared),
             )
         )
