@@ -4,7 +4,8 @@ import heapq
 import itertools
 import math
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from functools import partial
 
 import msgspec
 
@@ -63,6 +64,24 @@ def members_in(value: bytes) -> Members | None:
     return Members(tuple(value[1:].decode().split(","))) if value.startswith(b"=") else None
 
 
+def is_recover(value: bytes) -> bool:
+    return value.startswith(RECOVER)
+
+
+def end_of(volumes: dict[int, Volume]) -> SlotMark:
+    end = SlotMark()
+    while (volume := volumes.get(end.slot)) and volume.start == end:
+        end = volume.end
+    return end
+
+
+def values_in(volumes: dict[int, Volume], first: int, end: int) -> Iterator[bytes]:
+    found: list[bytes] = []
+    while len(found) < end:
+        found += volumes[len(found)].values
+    return iter(found[first:end])
+
+
 def is_minority(damaged: set[str], lists) -> bool:
     return all(2 * len(damaged.intersection(names)) < len(names) for names in lists)
 
@@ -108,9 +127,7 @@ class Cluster:
         return Now(self.now_s, 0)  # no wall clock, so lives get no help from it
 
     def start(self, name: str, members: tuple[str, ...] = ()) -> None:
-        nonce, end = self.random.getrandbits(30), SlotMark()
-        while (volume := self.volumes[name].get(end.slot)) and volume.start == end:
-            end = volume.end
+        nonce, end = self.random.getrandbits(30), end_of(self.volumes[name])
         self.nodes[name] = Ledger(
             name,
             members or (self.first if name in self.first else self.names),
@@ -121,7 +138,8 @@ class Cluster:
             self._member,
             members_in=members_in,
             trimming=Trimming(end, self._volume) if self._volume else None,
-            opens_incarnation=lambda value: value.startswith(RECOVER),
+            opens_incarnation=is_recover,
+            archived=partial(values_in, self.volumes[name]),
         )
         self._checked[name] = 0
         self.carry_out(name, self.nodes[name].tick(self.now))
@@ -221,10 +239,8 @@ class Cluster:
 
     def values(self, name: str) -> list[bytes]:
         """All that a member that is up holds, in volumes and in memory."""
-        chosen, found = self.nodes[name].chosen, []
-        while len(found) < chosen.first:
-            found += self.volumes[name][len(found)].values
-        return [*found, *chosen]
+        chosen = self.nodes[name].chosen
+        return [*values_in(self.volumes[name], 0, chosen.first), *chosen]
 
     def _recall(self, name: str, node: Ledger, recall: Recall) -> None:
         if self.nodes.get(name) is node:

@@ -14,18 +14,28 @@ import time
 from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
+from functools import partial
 from itertools import combinations
 
 import msgspec
 
 from firstfault.effects import Broadcast
 from firstfault.ledger import messages
+from firstfault.ledger.chosen import Trimming, Volume
 from firstfault.ledger.member import Member
-from firstfault.ledger.memory import Listed, MemberMemory
+from firstfault.ledger.memory import Learned, Listed, MemberMemory, encode
 from firstfault.ledger.messages import Envelope, Write
 from firstfault.wire.lives import EXCUSAL, NONCE_BITS
 from firstfault.wire.members import Members
-from tests.ledger.cluster import change_to, is_acknowledged, members_in
+from tests.ledger.cluster import (
+    RECOVER,
+    change_to,
+    end_of,
+    is_acknowledged,
+    is_recover,
+    members_in,
+    values_in,
+)
 
 AGENT = "agent"
 FIRST_LIFE = 1 << NONCE_BITS | 50
@@ -37,7 +47,9 @@ class World:
 
     size: int
     proposals: dict[str, int]  # member -> how many times it may start an attempt
-    restarts: dict[str, tuple[str, ...]] = field(default_factory=dict)  # intact, old or empty
+    restarts: dict[str, tuple[str, ...]] = field(
+        default_factory=dict
+    )  # intact, old, empty or headless
     slow_disks: tuple[str, ...] = ()  # these sync as a step of its own; the rest, at once
     reach: dict[str, tuple[str, ...]] = field(default_factory=dict)  # whom a proposer can reach
     slots: int = 1
@@ -53,6 +65,11 @@ class World:
     in_turn: bool = False  # a member restarts only once it knows a later list
     misses: dict[str, tuple[str, ...]] = field(default_factory=dict)  # and each may call the roll
     dead: str = ""  # like `down`, but not excused. The pings in which it missed the rest are queued
+    past: tuple[bytes, ...] = ()  # decided at the start
+    volume: int = 0  # so many values fill one
+    trims_slowly: tuple[str, ...] = ()  # these restart in a trim, before or after its volume
+    began: dict[str, str] = field(default_factory=dict)  # its life: mid-trim, or headless
+    recovers: tuple[str, ...] = ()  # whose proposals each open an incarnation
 
 
 @dataclass
@@ -62,6 +79,7 @@ class Node:
     proposed: int = 0
     restarted: int = 0
     excused: bool = False
+    volumes: dict[int, Volume] = field(default_factory=dict)
 
 
 class OneBatch:
@@ -112,6 +130,7 @@ class Search:
         self.names = tuple(f"c{i}" for i in range(world.size))
         self.first = self.names[: world.first or None]
         self.nodes: list[Node] = []
+        self._values: list[tuple[bytes, ...]] = []  # that each node holds
         self.messages: list[tuple[str, Envelope]] = []
         self.inbox = dict.fromkeys((*self.names, AGENT), 0)  # as bit masks of message numbers
         self._acknowledged: dict[int, bool] = {}
@@ -139,7 +158,7 @@ class Search:
                 return Result(states, decided, _unwind((why, trail)))
             for index, steps in enumerate(moves):
                 for label, node, sent in steps:
-                    chosen = tuple(self.nodes[node].member.memory.chosen)
+                    chosen = self._values[node]
                     if chosen[: len(history)] != history[: len(chosen)]:
                         return Result(states, decided, _unwind((label, trail)))
                     after = ((*nodes[:index], node, *nodes[index + 1 :]), max(history, chosen))
@@ -261,9 +280,8 @@ class Search:
             node = copy.deepcopy(before)
             node.proposed += 1
             changes = world.by_vote and self._next_list(before.member)
-            node.member.propose(
-                change_to(changes) if changes else f"{name}.{node.proposed}".encode()
-            )
+            value = RECOVER * (name in world.recovers) + f"{name}.{node.proposed}".encode()
+            node.member.propose(change_to(changes) if changes else value)
             yield node, "proposes"
         if not world.by_vote and (names := self._next_list(before.member)):
             node = copy.deepcopy(before)
@@ -274,27 +292,38 @@ class Search:
             ping = messages.PeerPing(True, settled=name in before.member.settled)
             node.member.send(("c0",), ping)
             yield node, "pings"
-        if world.slots > 1:
+        if world.slots > 1 + len(world.past):
             node = copy.deepcopy(before)
             node.member.send(node.member.peers, messages.WantValues())
             yield node, "asks for values"
-        if before.member.write_ahead.writing:
+        if before.member.write_ahead.writing and not self._is_mid_trim(before):
             node = copy.deepcopy(before)
             self._sync(node)
             yield node, "syncs"
+        if (write := before.member.write_ahead.writing) and write.volumes:
+            node = copy.deepcopy(before)
+            node.volumes |= {each.start.slot: each for each in write.volumes}
+            yield node, "writes a volume"
         if world.in_turn and not before.member.members.number:
             return
         for damage in world.restarts.get(name, ())[before.restarted :][:1]:
-            whole = len(before.disk)
-            for kept in {"intact": [whole], "empty": [0], "old": range(whole + 1)}[damage]:
-                disk = before.disk[:kept]
+            log, volumes = before.disk, {} if damage == "empty" else before.volumes
+            cuts = range(len(log) + 1)
+            disks = {"intact": [log], "empty": [()], "old": [log[:at] for at in cuts]}
+            for disk in (disks | {"headless": [log[at:] for at in cuts]})[damage]:
                 # With an empty disk, its first guess at a life can fall either side of the last.
                 for guess in (-1, 1) if not disk else (1,):
                     life = FIRST_LIFE + guess * (before.restarted + 1)
                     store = OneBatch(damage == "intact" and before.member._evidence.held)
-                    member = self.member(name, self._memory(name, disk), store, life)
+                    member = self.member(name, self._memory(name, disk, volumes), store, life)
                     node = Node(member, disk, before.proposed, before.restarted + 1, before.excused)
-                    yield node, f"restarts with {kept} of {whole} records"
+                    node.volumes = dict(volumes)
+                    yield node, f"restarts with {len(disk)} of {len(log)} records"
+
+    def _is_mid_trim(self, node: Node) -> bool:
+        write = node.member.write_ahead.writing
+        is_slow = node.member.name in self.world.trims_slowly and not node.restarted
+        return bool(is_slow and write and write.volumes)
 
     def _next_list(self, member: Member) -> tuple[str, ...]:
         if member.name != "c0" or not member.caught_up or not member.may_change_members:
@@ -302,32 +331,48 @@ class Search:
         lists = (self.first, *self.world.lists, ())
         return lists[lists.index(member.members.names) + 1]
 
-    def _memory(self, name: str, disk: tuple[bytes, ...] = ()) -> MemberMemory:
-        return MemberMemory(self.first if name in self.first else self.names, disk, members_in)
+    def _memory(self, name: str, disk: tuple[bytes, ...] = (), volumes=None) -> MemberMemory:
+        names, volumes = self.first if name in self.first else self.names, volumes or {}
+        if not self.world.volume:
+            return MemberMemory(names, disk, members_in)
+        trimming = Trimming(end_of(volumes), self.world.volume)
+        return MemberMemory(
+            names, disk, members_in, trimming, is_recover, partial(values_in, volumes)
+        )
 
     def _sync(self, node: Node) -> None:
-        node.disk += node.member.write_ahead.writing.records
-        node.member.write_ahead.synced()
+        write = node.member.write_ahead.writing
+        node.volumes |= {each.start.slot: each for each in write.volumes}
+        node.disk = (*(() if write.volumes else node.disk), *write.records)
+        node.member.synced()
+        node.member.archive()
 
     def _finish(self, node: Node, label: str) -> tuple[str, int, int]:
         member, world, sent = node.member, self.world, 0
+        member.archive()
         while (
             effects := member.write_ahead.take() if world.own_vote_lags else member.take_effects()
         ):
             for effect in effects:
-                if not isinstance(effect, Write):
+                if isinstance(effect, messages.Recall):
+                    first = max(at for at in node.volumes if at <= effect.slot)
+                    volume = node.volumes[first].since(effect.slot)
+                    member.send((effect.peer,), messages.Values(volume.start, volume.values))
+                elif not isinstance(effect, Write):
                     for to in effect.to if isinstance(effect, Broadcast) else [effect.to]:
                         sent |= self._post(member.name, to, effect.message)
-                elif member.name not in world.slow_disks:
+                elif member.name not in world.slow_disks and not self._is_mid_trim(node):
                     self._sync(node)
         # A disk matters only to a later restart, and the order of its records only to an old one.
         ahead = world.restarts.get(member.name, ())[node.restarted :]
-        intact = "intact" in ahead and self._memory(member.name, node.disk)
-        disk = node.disk if "old" in ahead else intact
-        key = freeze((member, disk, node.proposed, node.restarted, node.excused))
+        intact = "intact" in ahead and self._memory(member.name, node.disk, node.volumes)
+        disk = node.disk if {"old", "headless"}.intersection(ahead) else intact
+        key = freeze((member, disk, node.volumes, node.proposed, node.restarted, node.excused))
         if key not in self._numbers:
             self._numbers[key] = len(self.nodes)
             self.nodes.append(node)
+            chosen = member.memory.chosen
+            self._values.append((*values_in(node.volumes, 0, chosen.first), *chosen))
         return f"{member.name} {label}", self._numbers[key], sent
 
     def _post(self, sender: str, to: str, envelope: Envelope) -> int:
@@ -344,9 +389,22 @@ class Search:
             self.messages.append((sender, envelope))
         return 1 << self._numbers[key]
 
+    def _past(self, name: str) -> tuple[tuple[bytes, ...], dict[int, Volume]]:
+        """A disk whose log was not replaced after its last volume, or has since lost its head."""
+        memory, volumes = self._memory(name), {}
+        for slot, value in enumerate(self.world.past):
+            log = (*memory.facts_since(memory.chosen.first), Learned(slot, value))
+            memory.apply(log[-1])
+            for volume in memory.chosen.full_volumes():
+                volumes[volume.start.slot] = volume
+                memory.chosen.trim(volume.end.slot)
+        return tuple(map(encode, log if self.world.began[name] == "mid-trim" else ())), volumes
+
     def _settled(self, name: str) -> int:
         """A member of a new cluster that has heard from all the others."""
-        node = Node(self.member(name, self._memory(name), OneBatch(), FIRST_LIFE))
+        disk, volumes = self._past(name) if name in self.world.began else ((), {})
+        member = self.member(name, self._memory(name, disk, volumes), OneBatch(), FIRST_LIFE)
+        node = Node(member, disk, volumes=volumes)
         lives = dict.fromkeys(self.first, FIRST_LIFE)
         report = Envelope(Members(self.first), lives, 0, b"", messages.StateReport(False, (), b""))
         for peer in node.member.peers:
@@ -359,6 +417,10 @@ class Search:
             node.member.settled.update(self.first)
         node.member.take_effects()
         self._sync(node)
+        for slot, value in enumerate(self.world.past):
+            while node.member.take_effects():
+                self._sync(node)
+            node.member._note(Learned(slot, value))
         return self._finish(node, "")[1]
 
 
@@ -458,6 +520,25 @@ CHANGING = {
         4, {}, {"c1": ("old",)}, batch=True, mute=("c0",), lists=(THREE,)
     ),
 }
+# A `recover` lies in a volume, or comes to. Rivals must then agree on the least ballot that counts.
+_TRIMMED = World(3, RIVALS, reach=THROUGH_C1, past=(RECOVER,), slots=2, volume=1)
+TRIMMING = {
+    "after a recover, two began in the middle of a trim": replace(
+        _TRIMMED, began={"c0": "mid-trim", "c1": "mid-trim"}
+    ),
+    "after two recovers, one began in a trim and one with a damaged log": replace(
+        _TRIMMED, began={"c0": "mid-trim", "c1": "headless"}, past=(RECOVER, RECOVER), slots=3
+    ),
+    "after a recover, one had a damaged log, and a voter loses power as it trims": replace(
+        _TRIMMED, began={"c0": "headless"}, restarts={"c1": ("intact",)}, trims_slowly=("c1",)
+    ),
+    "after a recover, the shared voter's log loses its head": replace(
+        _TRIMMED, restarts={"c1": ("headless",)}
+    ),
+    "a recover races with a rival, and each value is trimmed": replace(
+        _TRIMMED, proposals={"c0": 2, "c2": 1}, past=(), recovers=("c0",)
+    ),
+}
 # It ran for 25 minutes and found nothing, without finishing. It runs only if it is asked for.
 UNFINISHED = {
     "unfinished: a batch, an excusal that races with a retirement, and a lost disk": World(
@@ -474,7 +555,9 @@ UNFINISHED = {
 
 if __name__ == "__main__":
     worlds = (
-        UNFINISHED if "unfinished" in sys.argv else SMALL | LARGE | EXCUSING | MISSING | CHANGING
+        UNFINISHED
+        if "unfinished" in sys.argv
+        else SMALL | LARGE | EXCUSING | MISSING | CHANGING | TRIMMING
     )
     for title, world in worlds.items():
         if not all(word in title for word in sys.argv[1:]):

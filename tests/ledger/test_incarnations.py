@@ -1,5 +1,6 @@
 """After a `recover`, whatever a returning member alone holds is kept, and never contradicts."""
 
+from functools import partial
 from itertools import count
 
 import pytest
@@ -8,10 +9,19 @@ from firstfault.coordinator import superseded
 from firstfault.coordinator.ledger_files import LEDGER_FILE, LedgerFiles
 from firstfault.ledger import memory, messages
 from firstfault.ledger.chosen import Trimming
-from firstfault.ledger.memory import Learned, MemberMemory, Orphan, Voted
+from firstfault.ledger.member import Member
+from firstfault.ledger.memory import Confirmed, Learned, MemberMemory, Orphan, Voted
 from firstfault.ledger.messages import Ballot, Vote, Write
 from tests.ledger.chaos import Chaos
-from tests.ledger.cluster import RECOVER, settled
+from tests.ledger.cluster import (
+    RECOVER,
+    NoEvidence,
+    change_to,
+    is_recover,
+    members_in,
+    settled,
+    values_in,
+)
 from tests.ledger.test_excusals import quorum
 from tests.ledger.test_ledger import agree, has_sent, isolate
 from tests.ledger.test_recover import recover
@@ -47,7 +57,7 @@ def test_a_member_that_returns_with_a_lost_record_finds_its_ledger_superseded(fi
     assert cluster.values("c0") == [*first, b"a"] and not cluster.nodes["c0"].member.caught_up
 
 
-def test_it_keeps_its_ledger_until_the_later_incarnation_has_a_quorum():
+def test_it_keeps_its_ledger_for_as_long_as_a_majority_may_share_it():
     cluster = rolled_back()
     cluster.crash("c2")
     cluster.run(3)
@@ -55,6 +65,87 @@ def test_it_keeps_its_ledger_until_the_later_incarnation_has_a_quorum():
     cluster.run(3)
     assert not any(node.is_superseded for node in cluster.nodes.values())
     assert "history --data-dir" in quorum(cluster, "c1").waiting_for
+    cluster.run(2)
+    assert superseded_in(cluster) == ["c0"]
+
+
+def superseded_in(cluster):
+    return [name for name, node in cluster.nodes.items() if node.is_superseded]
+
+
+def test_it_yields_to_a_majority_that_has_restarted_and_waits_for_it():
+    cluster = rolled_back()
+    cluster.run(1)
+    cluster.crash("c1", "c2")
+    for name in cluster.names:
+        cluster.start(name)
+    cluster.run(2)
+    assert superseded_in(cluster) == ["c0"]
+
+
+def test_a_majority_that_restarts_does_not_yield_to_one_former_disk():
+    cluster = settled(3)
+    cluster._check = lambda name, node: None
+    assert cluster.commit("c0", b"first") and agree(cluster, b"first")
+    backup = {name: list(disk) for name, disk in cluster.disks.items()}
+    assert cluster.commit("c0", RECOVER) and agree(cluster, b"first", RECOVER)
+    cluster.run(1)
+    former, cluster.disks = cluster.disks["c2"], backup
+    for disk in (backup["c2"], former):
+        cluster.crash(*cluster.names)
+        cluster.disks["c2"] = disk
+        for name in reversed(cluster.names):
+            cluster.start(name)
+            cluster.run(1)
+        assert disk is former or cluster.commit("c0", b"since")
+        cluster.run(10)
+    assert not superseded_in(cluster) and quorum(cluster, "c0").needs_recover
+    recover(cluster, "c0")
+    assert cluster.commit("c0", RECOVER + b" again")
+    cluster.run(2)
+    assert superseded_in(cluster) == ["c2"]
+
+
+@pytest.mark.parametrize("later", [0, 1])
+def test_it_yields_to_a_recover_over_empty_disks_though_its_own_had_a_later_slot(later):
+    cluster = settled(3)
+    cluster._check = lambda name, node: None
+    assert all(cluster.commit("c0", value) for value in (b"a", b"b", RECOVER))
+    cluster.run(1)
+    cluster.crash(*cluster.names)
+    for name in ("c1", "c2"):
+        cluster.disks[name] = []
+        cluster.start(name)
+    recover(cluster, "c2", absent_lost=True)
+    assert all(cluster.commit("c2", RECOVER + b"%d" % number) for number in range(1 + later))
+    cluster.start("c0")
+    cluster.run(3)
+    assert superseded_in(cluster) == ["c0"]
+
+
+@pytest.mark.parametrize("harm", ["the log is lost", "the log was not replaced"])
+def test_all_that_follows_from_a_volume_outlives_the_log(harm):
+    held = MemberMemory(("c0",), (), members_in, Trimming(volume_values=3), is_recover)
+    vote = Vote(ballot := Ballot(1, "c0", 1), ballot, b"lost")
+    facts = [Learned(0, change_to(["c0", "c1"])), Voted(1, vote), Learned(1, RECOVER)]
+    for fact in (*facts, Learned(2, b"last")):
+        held.apply(fact)
+    (volume,) = held.chosen.full_volumes()
+    log = [memory.encode(fact) for fact in facts[:2] if harm == "the log was not replaced"]
+    trimming, reads = Trimming(volume.end, 3), partial(values_in, {0: volume})
+    for archived in (reads, lambda first, end: iter(())):  # the second start needs no volume
+        found = MemberMemory(("c0",), log, members_in, trimming, is_recover, archived)
+        assert (found.incarnation, found.origin, found.members) == (2, held.origin, held.members)
+        assert found.orphans == [Orphan(1, b"lost")] * (harm == "the log was not replaced")
+        log += Member("c0", found, NoEvidence(), 1).take_effects()[0].records
+
+
+def test_a_value_beyond_a_gap_does_not_follow_the_recover_that_fills_it():
+    held = MemberMemory((), opens_incarnation=is_recover)
+    ballot = Ballot(1, "c0", 1)
+    for fact in (Voted(1, Vote(ballot, ballot, b"b")), Confirmed(1, ballot), Learned(0, RECOVER)):
+        held.apply(fact)
+    assert list(held.chosen) == [RECOVER] and held.orphans == [Orphan(1, b"b")]
 
 
 @pytest.mark.parametrize("volume", [0, 1])
@@ -106,6 +197,8 @@ def test_incarnations_that_open_among_random_faults_void_no_vote_that_counts(siz
         chaos.values = (b"%s%d" % (RECOVER * (number % 2), number) for number in count())
         nodes = chaos.run().nodes.values()
         assert all(node.member.memory.incarnation and not node.is_superseded for node in nodes)
+        opened = [slot for slot, value in enumerate(chaos.cluster.decided, 1) if is_recover(value)]
+        assert all([at.slot for at in node.member.memory.openings] == opened for node in nodes)
 
 
 @pytest.mark.parametrize("moved_before_a_crash", [(), (LEDGER_FILE,), (LEDGER_FILE, "ledger")])

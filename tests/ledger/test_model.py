@@ -2,11 +2,12 @@
 
 import pytest
 
-from tests.ledger import planted
+from firstfault.ledger.memory import MemberMemory
+from tests.ledger import model, planted
 from tests.ledger.chaos import Chaos
 from tests.ledger.cluster import Contradiction
 from tests.ledger.excusals import Walk
-from tests.ledger.model import EXCUSING, MISSING, SMALL, check
+from tests.ledger.model import EXCUSING, MISSING, SMALL, TRIMMING, check
 
 
 @pytest.mark.parametrize("title", SMALL)
@@ -27,6 +28,19 @@ def test_no_order_of_events_gives_a_contradiction(title):
 )
 def test_the_exhaustive_search_catches(bug, title):
     assert check(SMALL[title], bug).trace
+
+
+@pytest.mark.parametrize("title", TRIMMING)
+def test_no_trim_or_repair_after_a_recover_gives_a_contradiction(title):
+    result = check(world := TRIMMING[title])
+    assert result.trace is None, "\n".join(result.trace)
+    assert len({history for history in result.decided if len(history) == world.slots}) >= 2
+
+
+@pytest.mark.parametrize("title", list(TRIMMING)[:3])
+def test_the_exhaustive_search_catches_a_start_that_trusts_its_log_alone(title, monkeypatch):
+    monkeypatch.setattr(model, "MemberMemory", lambda *given: MemberMemory(*given[:5]))
+    assert check(TRIMMING[title]).trace
 
 
 @pytest.mark.parametrize("size", [3, 5])

@@ -4,6 +4,7 @@ import math
 
 import pytest
 
+from firstfault.ledger.messages import PeerPing
 from tests.ledger.cluster import Cluster, settled
 from tests.ledger.test_excusals import LONG_S, quorum
 
@@ -101,3 +102,26 @@ def test_a_disk_that_never_answers_is_no_vote():
     cluster.sync_s = lambda name: math.inf if name == "c1" else 0.002
     assert not cluster.commit("c0", b"a", within_s=6)
     assert "c1 has waited over 5 s for its disk" in quorum(cluster, "c0").waiting_for
+
+
+@pytest.mark.parametrize(("size", "slow"), [(3, "c0"), (5, "c4")])
+def test_a_slow_member_that_no_vote_needs_delays_no_takeover(size, slow):
+    cluster = settled(size)
+    cluster.delay_s = lambda sender, to, body: 4 if slow in (sender, to) else 0.001
+    cluster.run(60)
+    cluster.crash(*{slow} - {"c0"})
+    cluster.want("c0", b"a")
+    assert cluster.run(10, lambda: cluster.nodes["c1"].member.memory.votes)
+    cluster.crash("c0")
+    cluster.drop_in_flight()
+    assert cluster.commit("c1", b"b", within_s=0.25)
+
+
+def test_an_echo_from_before_a_reboot_does_not_silence_its_peer():
+    cluster = settled(3)
+    member = cluster.nodes["c1"].member
+    member.send(("c0",), PeerPing(True, echoes={"c0": 604_800.0}))
+    cluster.carry_out("c1", member.take_effects())
+    cluster.run(1)
+    cluster.crash("c2")
+    assert cluster.run(5, lambda: quorum(cluster, "c1").excused == "c2")

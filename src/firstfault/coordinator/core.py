@@ -20,7 +20,7 @@ from firstfault import records
 from firstfault.coordinator.decider.core import Decider, Refused
 from firstfault.coordinator.membership import Membership, members_in
 from firstfault.coordinator.orphans import Orphans, opens_incarnation
-from firstfault.coordinator.replay import Archived, LedgerReplay
+from firstfault.coordinator.replay import LedgerReplay
 from firstfault.coordinator.rollback_check import RollbackCheck
 from firstfault.coordinator.sifting import sift
 from firstfault.effects import Broadcast, Now, Send
@@ -28,19 +28,19 @@ from firstfault.evidence.batch import BadBatch, Batch
 from firstfault.evidence.events import Lane
 from firstfault.job.ledgers import renewed
 from firstfault.job.spec import Job
-from firstfault.ledger.chosen import Trimming, Volume
+from firstfault.ledger.chosen import Archived, Trimming, Volume
 from firstfault.ledger.core import CannotRecover, Ledger
 from firstfault.ledger.member import Member
 from firstfault.ledger.messages import Envelope, PeerPing, Recall, StateReport, Write
 from firstfault.ledger.snapshot import StateSnapshot
-from firstfault.ledger.status import HOSTS_ARE_AHEAD, Quorum, describe_loss
+from firstfault.ledger.status import HOSTS_ARE_AHEAD, Quorum
 from firstfault.report.live import Live
 from firstfault.store.core import EvidenceStore, LoadPage, Store
 from firstfault.store.holdings import Holdings, Inventory
 from firstfault.store.messages import Fill, StoreMessage
 from firstfault.wire.lives import Lives
 from firstfault.wire.members import MAX_COORDINATORS, Location, Members
-from firstfault.wire.messages import Heartbeat, Unheard
+from firstfault.wire.messages import Heartbeat, Orders, Unheard
 from firstfault.wire.trust import Holders, describe_change, describe_conflict
 
 FromHost = Heartbeat | Batch
@@ -52,9 +52,10 @@ LOST_RECORDS_RISK = (
     " ended, and `firstfault start` then resumes it from the latest checkpoint in its folder."
 )
 LOST_EVENTS_RISK = (
-    "If this disk is a snapshot or a former one, log lines that only the absent ones still hold are"
-    " lost. With an intact disk nothing is lost."
+    "If a disk among the coordinators that are up is a snapshot or a former disk, log lines that"
+    " only the absent ones still hold are lost. With intact disks nothing is lost."
 )
+GIVE_UP_WITHIN_S = 60.0  # of an operator's word. Records that are found lost later need another
 
 
 class Forbidden(ValueError):
@@ -124,7 +125,7 @@ class CoordinatorCore:
         self.ledger = Ledger(
             name, coordinators, log, evidence, now, nonce, member,
             locations=locations, members_in=members_in, trimming=trimming, release=release,
-            opens_incarnation=opens_incarnation,
+            opens_incarnation=opens_incarnation, archived=archived,
         )  # fmt: skip
         self.membership = Membership(self.ledger, (locations or {}).get(name))
         self.entries = self.ledger.chosen
@@ -138,7 +139,7 @@ class CoordinatorCore:
         self.ledger.seen_by_hosts = lambda: self._rollback.furthest(self.decider.state.ledger)
         self._check: tuple[int, int] | None = None  # a read's ticket, and the slot that it tests
         self._recovery: records.Entry | None = None  # an operator's `recover`, until recorded
-        self._may_give_up = False  # whether that may leave lost records behind
+        self._may_give_up_until_s = -math.inf  # while that may leave lost records behind
         self.replay = LedgerReplay(self.entries, self.decider)
         self.replay.resume(snapshot, archived, now)
         self._follow_members()
@@ -170,7 +171,10 @@ class CoordinatorCore:
             if not self._rollback.objects:
                 self._activate(now)
         effects = self.decider.on_heartbeat(host, beat, now)
-        # Orders take a host from its ledger, which one that is cut off has no standing to do.
+        # One that is cut off may hold a history that the rest have given up.
+        if not effects or not self.ledger.is_in_touch(now.mono_s):
+            return [each for each in effects if not isinstance(each.message, Orders)]
+        # These orders take a host from its ledger, which only a quorum has the standing to do.
         return [] if is_anothers and not self.ledger.has_quorum(now.mono_s) else [*effects]
 
     def post(self, sender: str, batch: Batch, now: Now) -> list[Effect]:
@@ -271,16 +275,17 @@ class CoordinatorCore:
         quorum = self.quorum(now)
         effects: list[Effect] = []
         may_give_up = absent_lost or all(each.state != "unreachable" for each in quorum.members)
-        if quorum.risk == LOST_RECORDS_RISK and not may_give_up:
-            raise CannotRecover(HOSTS_ARE_AHEAD)
-        if quorum.risk == LOST_EVENTS_RISK:
-            if not (self.name in self.ledger.whole_members() or absent_lost):
-                raise CannotRecover(describe_loss([self.name]))
+        if quorum.risk == LOST_RECORDS_RISK:
+            if not may_give_up:
+                raise CannotRecover(HOSTS_ARE_AHEAD)
+        elif quorum.has_quorum and quorum.needs_recover:  # only the gateways wait
+            if (known_loss := self.ledger.known_loss(quorum.members)) and not absent_lost:
+                raise CannotRecover(known_loss)
             effects += self.ledger.waive_absent(now)
-        elif quorum.risk != LOST_RECORDS_RISK:
+        else:
             effects += self.ledger.recover(now, absent_lost)
         note = f"An operator ran `recover`. {quorum.waiting_for or quorum.warning}"
-        self._may_give_up = may_give_up
+        self._may_give_up_until_s = now.mono_s + GIVE_UP_WITHIN_S if may_give_up else -math.inf
         self._recovery = records.Entry(
             record=records.Note("recover", note),
             by=self.name,
@@ -316,11 +321,14 @@ class CoordinatorCore:
         absent = [each.name for each in quorum.members if each.state == "unreachable"]
         if not any(lacks and set(lacks) <= set(absent) for lacks in self.repair_lacks.values()):
             return quorum
+        known_loss = self.ledger.known_loss(quorum.members)
+        otherwise = "" if known_loss else ", or run `firstfault recover`"
         warning = (
             f"{self.name} votes, but cannot be sure that it holds every acknowledged log line:"
-            f" bring back {', '.join(absent)}, or run `firstfault recover`."
+            f" bring back {', '.join(absent)}{otherwise}."
         )
-        return replace(quorum, needs_recover=True, warning=warning, risk=LOST_EVENTS_RISK)
+        risk = known_loss or LOST_EVENTS_RISK
+        return replace(quorum, needs_recover=True, warning=warning, risk=risk)
 
     def live(self, now: Now) -> Live:
         live = self.decider.live(now)
@@ -397,7 +405,8 @@ class CoordinatorCore:
         state = self.decider.state
         if self._recovery and self._recovery.request_id in state.requests:
             self._recovery = None
-        if (entry := self._recovery) and self._may_give_up and (lost := self._rollback.lost):
+        may_give_up = now.mono_s < self._may_give_up_until_s
+        if (entry := self._recovery) and may_give_up and (lost := self._rollback.lost):
             end = records.End("failed", failure="the coordinators lost some of its records")
             record = end if state.running or not state.begun else entry.record
             # On empty disks this entry's time names the ledger, which agents must know for theirs.

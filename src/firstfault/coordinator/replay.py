@@ -1,13 +1,9 @@
 """Hands the decider each chosen value once, in slot order, but for those that a snapshot covers."""
 
-from collections.abc import Callable, Iterator
-
 from firstfault.coordinator.decider.core import Decider, Effects
 from firstfault.effects import Now
-from firstfault.ledger.chosen import ChosenValues
+from firstfault.ledger.chosen import Archived, ChosenValues
 from firstfault.ledger.snapshot import StateSnapshot
-
-Archived = Callable[[int, int], Iterator[bytes]]  # the values from one slot up to another
 
 
 class LedgerReplay:

@@ -5,11 +5,13 @@ volume ends depends on the values alone, so every member writes the same volumes
 """
 
 import hashlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from msgspec import Struct
 
 DIGEST_BYTES = 12
+
+Archived = Callable[[int, int], Iterator[bytes]]  # the values from one slot up to another
 
 
 class SlotMark(Struct, frozen=True, array_like=True):

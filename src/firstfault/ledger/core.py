@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from firstfault.effects import Now
 from firstfault.ledger import messages as m
-from firstfault.ledger.chosen import Trimming, Volume
+from firstfault.ledger.chosen import Archived, Trimming, Volume
 from firstfault.ledger.excuser import Excuser
 from firstfault.ledger.member import EvidenceToCopy, Member
 from firstfault.ledger.memory import MemberMemory, MembersIn
@@ -65,6 +65,7 @@ class Ledger:
         trimming: Trimming | None = None,
         release: str = "",
         opens_incarnation: Callable[[bytes], bool] | None = None,
+        archived: Archived = lambda first, end: iter(()),
     ) -> None:
         """`members` and their `locations` are as the cluster's file has them."""
         if name not in members or len(set(members)) != len(members):
@@ -72,7 +73,7 @@ class Ledger:
         # The wall clock is only a good first guess: peers correct a life that is too low.
         life = max(1, now.wall_ns // 10**9) << NONCE_BITS | nonce % (1 << NONCE_BITS)
         self._in_file, self._names_in_file = locations or {}, members
-        memory = MemberMemory(members, log, members_in, trimming, opens_incarnation)
+        memory = MemberMemory(members, log, members_in, trimming, opens_incarnation, archived)
         self.began_whole = memory.is_whole
         self.member = member(name, memory, evidence, life, self._in_file.get(name))
         self._release = release
@@ -81,7 +82,7 @@ class Ledger:
         self._members = self.member.members
         self._seen = Sightings(self.member.peers, now.mono_s)
         self._announced: m.PeerPing | None = None
-        self._ping_at_s = self._fetch_at_s = self._quiet_until_s = -math.inf
+        self._ping_at_s = self._fetch_at_s = self._held_until_s = -math.inf
         self._want_reports, self._ask, self._query = Retry(), Retry(), Retry()
         self._excuser = Excuser(self.member, self._seen)
         self._asked: tuple[m.Ballot, bool] | None = None  # the phase that `_ask` times
@@ -103,13 +104,13 @@ class Ledger:
         return (
             member.caught_up
             and member.attempt is None
-            and now.mono_s >= self._quiet_until_s
+            and now.mono_s >= self._quiet_until_s(now.mono_s)
             and self.has_quorum(now.mono_s)
         )
 
     def is_deciding(self, now: Now) -> bool:
         """Whether this member is proposing, or another has just been heard to."""
-        return self.member.attempt is not None or now.mono_s < self._quiet_until_s
+        return self.member.attempt is not None or now.mono_s < self._quiet_until_s(now.mono_s)
 
     def turn(self, now: Now) -> int:
         """How many members that could propose come before this one."""
@@ -171,11 +172,11 @@ class Ledger:
                 f"`recover` would not help. {quorum.waiting_for} A coordinator that is lost for"
                 " good can be started under its old name with an empty data directory."
             )
-        if (known_loss := self._known_loss(quorum.members)) and not absent_lost:
+        if (known_loss := self.known_loss(quorum.members)) and not absent_lost:
             raise CannotRecover(known_loss)
         return self.waive_absent(now)
 
-    def _known_loss(self, standings: Iterable[Standing]) -> str:
+    def known_loss(self, standings: Iterable[Standing]) -> str:
         """Why `recover` is unsafe, unless the whole disks that are up meet every majority.
 
         If they do, one of them has accepted each record. A host that has seen more shows that a
@@ -236,12 +237,23 @@ class Ledger:
         return self._stamp(effects, now) + self.tick(now)
 
     def _supersedes_this(self, envelope: Envelope, now_s: float) -> bool:
-        """Whether another history is this ledger's own, as a `recover` went on with it."""
+        """Whether another history is this ledger's own, as a `recover` went on with it.
+
+        It must have a `recover` that this one lacks. A quorum then shows that the operator chose
+        it. So does its having all of this one's too, once no majority can still hold this one.
+        """
         memory, ping = self.member.memory, envelope.body
         if not isinstance(ping, m.PeerPing) or self.has_quorum(now_s):
             return False
-        is_ours = envelope.origin == memory.origin or ping.incarnation == 1
-        return is_ours and ping.incarnation > memory.incarnation
+        ours, theirs = memory.openings, ping.openings
+        if not theirs or theirs[-1] in ours:
+            return False
+        has_quorum = bool(ping.incarnation)
+        if envelope.origin != memory.origin:  # unless one began on empty disks, they are unrelated
+            return has_quorum and any(opening.slot == 1 for opening in ours + theirs)
+        gone = {peer for peer, seen in self._seen.items() if seen.ping.trouble == STRANGER}
+        left = len(self._members.names) - len(gone.union(self.member.misses))
+        return has_quorum or (theirs[: len(ours)] == ours and left < self._members.majority)
 
     def _run(self, now_s: float) -> None:
         self._seen.run(now_s)
@@ -286,7 +298,7 @@ class Ledger:
         self._follow_members(now_s)
         if self._slot != len(self.chosen):
             self._slot, self._defeats, self._patience_s = len(self.chosen), 0, PATIENCE_S
-            self._quiet_until_s = self._fetch_at_s = -math.inf
+            self._held_until_s = self._fetch_at_s = -math.inf
             self._query = Retry()
         if now_s >= self._rewrite_at_s and member.write_ahead.writing:
             self._rewrite_at_s = math.inf
@@ -358,7 +370,7 @@ class Ledger:
         if unfinished is not None and self.may_propose(now):
             member.propose(unfinished)
         if not (attempt := member.attempt):
-            return self._quiet_until_s if self._quiet_until_s > now_s else math.inf
+            return until_s if (until_s := self._quiet_until_s(now_s)) > now_s else math.inf
         transfer_s = len(attempt.value) / SLOWEST_BYTES_PER_S if attempt.accepting else 0.0
         if self._asked != (attempt.ballot, attempt.accepting):
             self._asked, self._ask = (attempt.ballot, attempt.accepting), Retry()
@@ -398,11 +410,18 @@ class Ledger:
             self.hosts_unheard_s < HEARS_HOSTS_S, member.is_whole,
             0 if has_quorum else member.memory.frontier, self.served,
             member.memory.incarnation if has_quorum else 0, self.trust, self._writes.slow_s(now_s),
+            openings=member.memory.openings,
         )  # fmt: skip
 
     def _hold_back(self, now: Now, wait_s: float) -> None:
-        until_s = now.mono_s + wait_s + SLACK * self._seen.lag_s + STAGGER_S * self.turn(now)
-        self._quiet_until_s = max(self._quiet_until_s, until_s)
+        until_s = now.mono_s + wait_s + STAGGER_S * self.turn(now)
+        self._held_until_s = max(self._held_until_s, until_s)
+
+    def _quiet_until_s(self, now_s: float) -> float:
+        """A slow proposer is waited for only as long as this member would be slow itself."""
+        if self._held_until_s == -math.inf:
+            return -math.inf
+        return self._held_until_s + SLACK * self._seen.pace_s(lambda seen: seen.lag_s, now_s)
 
     def _back_off(self, now: Now) -> None:
         """Rivals that cannot hear each other's pings still stop outbidding each other.
@@ -410,8 +429,8 @@ class Ledger:
         The winner's pings may come as seldom as answers did, so it gets longer than those took.
         """
         took_s = now.mono_s - self._phase_began_s
-        writes_s = (seen.ping.write_s for seen in self._seen.values())
-        most_s = max(MAX_PATIENCE_S, SLACK * max(self._writes.slow_s(now.mono_s), *writes_s, 0))
+        write_s = self._seen.pace_s(lambda seen: seen.ping.write_s, now.mono_s)
+        most_s = max(MAX_PATIENCE_S, SLACK * max(self._writes.slow_s(now.mono_s), write_s))
         self._patience_s = min(max(self._patience_s, 2 * took_s), most_s)
         self._hold_back(now, min(self._patience_s * 2 ** min(self._defeats, 16), most_s))
         self._defeats += 1
@@ -445,6 +464,11 @@ class Ledger:
             voters += self._is_up(peer, now_s) and not seen.ping.trouble
         return voters >= self._members.majority
 
+    def is_in_touch(self, now_s: float) -> bool:
+        """Whether a majority has lately answered, so that no `recover` has gone on without it."""
+        answering = sum(seen.has_answered(now_s) for seen in self._seen.values())
+        return 1 + answering >= self._members.majority
+
     def quorum(self, now: Now) -> Quorum:
         member, names, now_s = self.member, self._members.names, now.mono_s
         if not member.is_member:
@@ -459,7 +483,7 @@ class Ledger:
         }
         proposer = next((name for name in names if self._is_up(name, now_s)), "")
         covers = [seen[name].ping.covers for name in names if standings[name].state == "voting"]
-        known_loss = self._known_loss(standings.values())
+        known_loss = self.known_loss(standings.values())
         # Whether `recover` is safe shows only once each has read its files.
         is_reading = any(seen[name].ping.is_whole is None for name in _present(standings.values()))
         quorum = describe(

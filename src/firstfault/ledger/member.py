@@ -116,6 +116,8 @@ class Member:
         self._last_round = (0, 0)  # the slot, and the highest round used or refused in it
         self.misses: tuple[str, ...] = ()  # the peers that have long given no answer
         self._roll_calls = 0
+        for fact in memory.summary(memory.chosen.first) if memory.lacks_summary else ():
+            self.write_ahead.write(encode(fact))  # so that the next start reads no volume again
         self._begin_life()
 
     @property

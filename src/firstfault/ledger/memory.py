@@ -5,20 +5,23 @@ repeated, and a lower but still true one when a damaged log has holes.
 
 The value that records an operator's `recover` opens an *incarnation*. Every ballot in a later slot
 is above that incarnation's floor, so a vote that an absent member had cast there is void.
+
+Two members that disagreed on a floor could decide two values. So whatever follows from the values
+is never taken from the log alone: a start learns again any volume that the log does not sum up.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 
 import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from firstfault.ledger.chosen import ChosenValues, Trimming
+from firstfault.ledger.chosen import Archived, ChosenValues, SlotMark, Trimming
 from firstfault.ledger.messages import NO_BALLOT, Ballot, Vote
 from firstfault.wire.lives import EXCUSAL, Lives
 from firstfault.wire.members import Members
 
-FORMAT = 3
+FORMAT = 4
 OLDEST_FORMAT = 1
 ROUND_BITS = 24  # of a round, below those that name its incarnation
 
@@ -69,7 +72,17 @@ class Learned(_Fact, frozen=True):
 
 
 class Opened(_Fact, frozen=True):
-    incarnation: int  # how many values the ledger held once it had the one that opened it
+    """Format 3 wrote this in place of `Summary`. The values say the same, so it is ignored."""
+
+    incarnation: int
+
+
+class Summary(_Fact, frozen=True):
+    """All that follows from the values up to `end`. It is one record, so no part can be lost."""
+
+    end: SlotMark
+    listed: Listed
+    openings: tuple[SlotMark, ...]
 
 
 class Orphan(_Fact, frozen=True):
@@ -80,7 +93,7 @@ class Orphan(_Fact, frozen=True):
     is_decided: bool = False  # otherwise it was only accepted here, and may have been decided
 
 
-Fact = Met | Listed | Served | Whole | Voted | Confirmed | Learned | Opened | Orphan
+Fact = Met | Listed | Served | Whole | Voted | Confirmed | Learned | Opened | Summary | Orphan
 MembersIn = Callable[[bytes], Members | None]  # the new list that a value holds, if any
 
 _decoder: msgspec.msgpack.Decoder[Fact] = msgspec.msgpack.Decoder(Fact)
@@ -106,25 +119,52 @@ class MemberMemory:
         members_in: MembersIn | None = None,
         trimming: Trimming | None = None,
         opens_incarnation: Callable[[bytes], bool] | None = None,
+        archived: Archived | None = None,
     ) -> None:
-        """`names` are the members until the ledger has a list of its own."""
+        """`names` are the members until the ledger has a list of its own.
+
+        `archived` reads the volumes. Only a reader that will not vote may do without it.
+        """
         self.members, self._members_in = Members(tuple(names)), members_in
         self.lives: Lives = {}
         self.origin = b""  # the digest of the first value, which tells ledgers apart, once known
         self.served: Served | None = None  # the latest
         self.is_whole = False  # if so, the disk may still be old or damaged
-        self.chosen = ChosenValues(trimming)
         self.votes: dict[int, Vote] = {}  # only for slots from len(chosen) on
         self._beyond_gap: dict[int, bytes] = {}
-        self.incarnation, self._opens_incarnation = 0, opens_incarnation
+        self.openings: tuple[SlotMark, ...] = ()  # just after each value that opened an incarnation
+        self._opens_incarnation = opens_incarnation
         self.orphans: list[Orphan] = []
         self._overruled: list[Orphan] = []  # since it last accepted a value in a later slot
-        for at, record in enumerate(log):
-            fact = decode(record)
-            self.is_whole |= at == 0 and record[0] == OLDEST_FORMAT  # which did not say
-            if self.apply(fact) and isinstance(fact, Met) and record[0] == OLDEST_FORMAT:
+        facts = [(record[0], decode(record)) for record in log]
+        end = trimming.archived.slot if trimming else 0
+        summed = next((f.end for _, f in reversed(facts) if isinstance(f, Summary)), SlotMark())
+        self.lacks_summary = archived is not None and summed.slot < end
+        if trimming and self.lacks_summary:
+            trimming = replace(trimming, archived=summed)
+        self.chosen = ChosenValues(trimming)
+        unsummed = enumerate(archived(summed.slot, end) if archived else (), summed.slot)
+        for at, (version, fact) in enumerate(facts):
+            if isinstance(fact, Voted | Confirmed | Learned):
+                self._learn_again(unsummed, min(fact.slot, end))
+            self.is_whole |= at == 0 and version == OLDEST_FORMAT  # which did not say
+            if self.apply(fact) and isinstance(fact, Met) and version == OLDEST_FORMAT:
                 # That format has no list. The last one is among the names that it has met.
                 self.served = Served("", tuple(name for name in self.lives if name != EXCUSAL))
+        self._learn_again(unsummed, end)
+        self.chosen.trim(end)
+
+    def _learn_again(self, values: Iterator[tuple[int, bytes]], end: int) -> None:
+        while len(self.chosen) < end:
+            self.apply(Learned(*next(values)))
+            for volume in self.chosen.full_volumes():
+                if volume.end.slot <= end:
+                    self.chosen.trim(volume.end.slot)
+
+    @property
+    def incarnation(self) -> int:
+        """How many values the ledger held once it had the one that opened the latest."""
+        return self.openings[-1].slot if self.openings else 0
 
     def vote(self, slot: int) -> Vote:
         vote, floor = self.votes.get(slot, _NO_VOTE), self._floor(slot)
@@ -151,14 +191,17 @@ class MemberMemory:
         """Whether another history differs from this. Only the longer of the two can tell."""
         return self.chosen.digest(count) not in (None, digest)
 
+    def summary(self, end: int) -> list[Fact]:
+        """What a start needs in place of the values before this slot."""
+        mark = SlotMark(end, self.chosen.digest(end) or b"")
+        return [*self.orphans, Summary(mark, Listed(self.members, self.origin), self.openings)]
+
     def facts_since(self, first: int) -> list[Fact]:
         """All that it holds, but for the values before this slot."""
         values = {slot: self.chosen[slot] for slot in range(first, len(self.chosen))}
         return [
             Met(self.lives),
-            Listed(self.members, self.origin),
-            Opened(self.incarnation),
-            *self.orphans,
+            *self.summary(first),
             *([Whole()] if self.is_whole else ()),
             *([self.served] if self.served else ()),
             *(Learned(*each) for each in (values | self._beyond_gap).items()),
@@ -184,7 +227,9 @@ class MemberMemory:
             was_whole, self.is_whole = self.is_whole, self.is_whole or fact.is_whole
             return was_whole != self.is_whole
         if isinstance(fact, Opened):
-            return self._open(fact.incarnation)
+            return False
+        if isinstance(fact, Summary):
+            return any([self.apply(fact.listed), *map(self._open, fact.openings)])
         if isinstance(fact, Orphan):
             self.orphans += [fact] if (is_news := fact not in self.orphans) else []
             return is_news
@@ -218,7 +263,9 @@ class MemberMemory:
             if self._members_in and (members := self._members_in(value)):
                 self.apply(Listed(replace(members, number=count + 1)))
             if self._opens_incarnation and self._opens_incarnation(value):
-                self._open(count + 1)
+                is_news = self._open(SlotMark(count + 1, self.chosen.digest(count + 1) or b""))
+                if is_news and count == slot:  # those may be of the history that it gave up
+                    self._beyond_gap.clear()
         return True
 
     def _overrule(self, slot: int, value: bytes | None) -> None:
@@ -226,10 +273,10 @@ class MemberMemory:
         if self._opens_incarnation and (accepted := self.vote(slot).value) not in (None, value):
             self._overruled.append(Orphan(slot, accepted or b""))
 
-    def _open(self, incarnation: int) -> bool:
-        if incarnation <= self.incarnation:
+    def _open(self, opening: SlotMark) -> bool:
+        if opening.slot <= self.incarnation:
             return False
-        self.incarnation = incarnation
+        self.openings += (opening,)
         for slot in [slot for slot, vote in self.votes.items() if self.is_void(slot, vote)]:
             self._overrule(slot, None)
             self.votes[slot] = Vote(self.votes[slot].promised)

@@ -135,6 +135,7 @@ class PeerPing(_Body, frozen=True, tag="Ping"):
     write_s: float = 0.0  # how long its writes have lately taken, if they were slow
     sent_s: float = 0.0  # by its own steady clock
     echoes: dict[str, float] = {}  # the `sent_s` of the latest ping that it has read from each
+    openings: tuple[SlotMark, ...] = ()  # of each incarnation in its history
 
 
 Body = (

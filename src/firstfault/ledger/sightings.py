@@ -6,7 +6,7 @@ slow disk makes decisions slow, and does not make every attempt time out.
 
 import math
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from statistics import median_low
 
 from msgspec import Struct
@@ -70,7 +70,13 @@ class Sighting(Struct):
             return f"takes {self.lag_s:.1f} s to answer {seen_by}"
         return f"takes {self.ping.write_s:.1f} s to write to its disk" if self.ping.write_s else ""
 
+    def has_answered(self, now_s: float) -> bool:
+        """Whether it has echoed a recent ping, as no message that has long lain in a queue can."""
+        return now_s - self.echoed_s < self.limit_s + self.round_trip_s
+
     def hear_echo(self, sent_s: float, now_s: float) -> None:
+        if sent_s > now_s:
+            return  # of an earlier life, before the machine's clock began again
         if sent_s > self.echoed_s:
             self.echoed_s, self.answered_at_s = sent_s, now_s
         if sent_s >= self.asked_at_s:
@@ -105,9 +111,10 @@ class Sightings(dict[str, Sighting]):
     def echoes(self) -> dict[str, float]:
         return {peer: seen.ping.sent_s for peer, seen in self.items()}
 
-    @property
-    def lag_s(self) -> float:
-        return max((seen.lag_s for seen in self.values()), default=0.0)
+    def pace_s(self, cost_s: Callable[[Sighting], float], now_s: float) -> float:
+        """The worst of that cost in the best majority that this member can now form."""
+        able = (seen for seen in self.values() if seen.is_up(now_s) and not seen.ping.trouble)
+        return max(sorted(map(cost_s, able))[: (len(self) + 1) // 2], default=0.0)
 
     def missed_at_s(self) -> dict[str, float]:
         """When each will have given no answer for long enough to be excused."""

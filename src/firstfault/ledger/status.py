@@ -75,7 +75,7 @@ def describe(
     is_stuck = not (has_quorum or can_catch_up)
     failing = [member.name for member in members if member.trouble not in ("", STRANGER)]
     could_go_on = len(voting + stale) >= majority and me.name not in failing
-    needs_recover = is_stuck and bool(absent or failing) and could_go_on
+    needs_recover = is_stuck and bool(absent or named("troubled")) and could_go_on
     reasons = [f"{member.name} {member.trouble}" for member in members if member.trouble]
     if absent:
         start = "" if needs_recover else f": start {'it' if len(absent) == 1 else 'them'}"

@@ -180,9 +180,16 @@ class Orders(Struct, frozen=True, array_like=True, gc=False, tag="orders"):
     mark: int = 0  # tells the record before `slot` from one that takes its place after a restore
     renewals: dict[int, int] = {}  # each identity that a restore gave it -> `slot` at the time
     unrecorded: tuple[str, ...] = ()  # those of `released` of which no fatal record was known
+    recovers: tuple[int, ...] = ()  # the `mark` of each `recover` among the records
 
     def after(self, held: "Orders | None") -> "Orders | None":
-        """These orders in full, or None if they amend what their receiver does not hold."""
+        """These orders in full, or None if they do not follow from what their receiver holds.
+
+        They may amend others, or be of a history that a `recover` has given up.
+        """
+        known = held.recovers if held and held.ledger == self.ledger else ()
+        if self.recovers[: len(known)] != known:
+            return None
         if not self.amends:
             return self
         if held is None or held.ledger != self.ledger or held.slot < self.amends:

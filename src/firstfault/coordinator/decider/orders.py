@@ -9,7 +9,7 @@ been heard to run. A coordinator that was not there to hear that lets the others
 
 An agent that has seen records which this ledger lacks gets no orders, or it would forget them, and
 nothing else can show a restore. For that reason a few agents are told even of a record that changes
-nothing for them.
+nothing for them. All are told of a `recover`, and then refuse the history that it gave up.
 """
 
 from collections import deque
@@ -88,7 +88,8 @@ class Dispatcher:
         if astray := {host for host, beat in self._doubted.items() if state.contradicts(beat)}:
             hosts = [host for host in hosts if host not in astray]
         is_quiet = isinstance(record, records.Diagnosed) and not record.links_to_ns
-        if is_quiet or isinstance(record, _NOT_FOR_AGENTS | records.Checkpointed):
+        is_quiet |= isinstance(record, _NOT_FOR_AGENTS | records.Checkpointed)
+        if is_quiet and state.mark(state.slot) not in state.recovers[-1:]:
             writer = self._writer(hosts) if isinstance(record, records.Checkpointed) else ()
             heard = (h for h in hosts if self._roster.is_heard(h, now_s))
             few = tuple(dict.fromkeys((*writer, *islice(heard, WITNESSES))))
@@ -207,6 +208,7 @@ class Dispatcher:
             echoed=dict(state.echoed),
             renewals=dict(state.renewals),
             mark=state.mark(state.slot),
+            recovers=state.recovers,
         )
 
 

@@ -1,0 +1,47 @@
+"""A `recover` gives up nothing unasked, and what it gives up has no effect on the job."""
+
+import pytest
+from msgspec.structs import replace
+
+from firstfault.ledger.core import CannotRecover
+from firstfault.wire.messages import Heartbeat, Orders
+from tests.ledger.test_coordinator_core import Site
+
+
+@pytest.mark.parametrize("emptied", ["c0", "c1"])
+def test_a_plain_recover_gives_up_no_bulk_events_beside_an_empty_disk(emptied):
+    site = Site()
+    site.start(emptied)
+    site.cores[emptied].ledger.member.files_are_whole = False
+    site._events.clear()  # its first pings, from before it had read its files
+    site.call(emptied, "on_written")
+    site.run(2)
+    del site.cores["c2"]
+    site.cores["c0"].repair_lacks = {"bulk-0": ("c2",)}
+    site.run(3)
+    quorum = site.cores["c0"].quorum(site.now)
+    assert quorum.has_quorum and quorum.needs_recover and "nothing is lost" not in quorum.risk
+    with pytest.raises(CannotRecover, match=f"{emptied} started on a new or damaged disk"):
+        site.call("c0", "recover", "ana", "r")
+    site.call("c0", "recover", "ana", "r", absent_lost=True)
+    assert site.cores["c0"].ledger.member.waived == ("c2",)
+
+
+@pytest.mark.parametrize("was_paused", [False, True])
+def test_a_coordinator_that_is_cut_off_gives_no_orders(was_paused):
+    site = Site()
+    holder, peer = site.cores["c2"], site.cores["c1"].ledger
+    behind = Heartbeat(7, 0, 0, 0, (), True, ledger=site.orders.ledger)
+    assert isinstance(holder.on_host("h0", behind, site.now)[0].message, Orders)
+    queued = peer.member._seal(replace(peer._ping(site.now_s), echoes={"c2": site.now_s}))
+    site.now_s += 60
+    if was_paused:
+        holder.on_peer("c1", queued, site.now)
+    assert not holder.on_host("h0", behind, site.now)
+
+
+def test_an_agent_that_knows_of_a_recover_takes_no_orders_from_a_history_without_it():
+    before = Site().orders
+    held = replace(before, slot=2, recovers=(11,))
+    assert held.after(before) and replace(held, slot=9, recovers=(11, 12)).after(held)
+    assert not any(replace(before, slot=9, recovers=its).after(held) for its in [(), (12,)])
