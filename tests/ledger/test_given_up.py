@@ -3,9 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
+from firstfault.coordinator.api import posting
 from firstfault.ledger.core import CannotRecover
+from firstfault.report.models import Posted
 from firstfault.wire.messages import Heartbeat, Orders
-from tests.ledger.test_coordinator_core import Site
+from tests.ledger.test_coordinator_core import JOB, NAMES, Site
 
 
 @pytest.mark.parametrize("emptied", ["c0", "c1"])
@@ -45,3 +47,25 @@ def test_an_agent_that_knows_of_a_recover_takes_no_orders_from_a_history_without
     held = replace(before, slot=2, recovers=(11,))
     assert held.after(before) and replace(held, slot=9, recovers=(11, 12)).after(held)
     assert not any(replace(before, slot=9, recovers=its).after(held) for its in [(), (12,)])
+
+
+@pytest.mark.parametrize("posted_in", ["the old ledger", "an earlier release", "the new ledger"])
+def test_a_post_convicts_only_in_the_ledger_that_it_was_made_in(posted_in):
+    site = Site()
+    ledger, wall_ns = site.orders.ledger * (posted_in == "the old ledger"), site.now.wall_ns
+    for name in NAMES:
+        site.wipe(name)
+    site.start(*NAMES)
+    site.run(3)
+    site.call("c0", "recover", "ana", "r")
+    site.run(1)
+    site.call("c0", "request", records.Begin(JOB), "start", "ana")
+    site.run(1)
+    if posted_in == "the new ledger":
+        ledger, wall_ns = site.orders.ledger, site.now.wall_ns
+    line = "NVRM: Xid (PCI:0000:3b:00): 79, pid=1, GPU has fallen off the bus."
+    events = posting.events(Posted(id="x", host="h1", lines=(line,)), 0, 1, wall_ns)
+    site.batches["c2"] += posting.batches(events, ledger)
+    site.start("c2")
+    site.run(5)
+    assert ("Ruling" in site.records("c0")) == (posted_in == "the new ledger")

@@ -64,8 +64,8 @@ def site(tmp_path):
     def copies_of(posted):
         texts = {copies.digest(line): line for line in posting.sought(posted, state, NOW_NS)}
         ask = WantCopies(1, "h0", posting.stream(posted), tuple(texts))
-        files = [path for lane in lanes.values() for path in lane.with_hardware_of("h0")]
-        stored = [replace(copy, text=texts[line]) for line, copy in copies.find([ask], files)[0]]
+        held = [each for lane in lanes.values() for each in lane.with_hardware_of("h0")]
+        stored = [replace(copy, text=texts[line]) for line, copy in copies.find([ask], held)[0]]
         return posting.voided(stored, state), stored
 
     def events(posted):

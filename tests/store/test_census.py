@@ -1,6 +1,7 @@
 """A store confirms a read only once it holds every batch that a majority had acknowledged."""
 
 import pytest
+from msgspec.structs import replace
 
 from firstfault.effects import Now, Send
 from firstfault.store.core import EvidenceStore
@@ -115,3 +116,23 @@ def test_a_batch_that_expired_at_its_peer_does_not_hold_reads_back_for_ever():
         site.stores[name].forget(Holdings.of([site.disks[name].pop()]))
     site.wait(31)
     assert site.confirms()
+
+
+@pytest.mark.parametrize("expires_first", [True, False])
+def test_a_post_that_is_made_again_is_fetched_where_its_twin_has_expired(expires_first):
+    def expire(name):
+        site.stores[name].forget(Holdings.of([site.disks[name].pop()]))
+
+    site, (first, again) = Stores(), (replace(batch(), posted_s=at_s) for at_s in (100, 200))
+    site.give(first, *site.names)
+    for name in site.names[not expires_first :]:
+        expire(name)
+    site.give(again, "c1", "c2")
+    if not expires_first:
+        assert site.confirms()
+        expire("c0")
+    assert not site.confirms()
+    site.wait(2)
+    assert site.is_confirmed and site.disks["c0"] == [again]
+    expire("c0")
+    assert site.confirms(), "that very post is not fetched back"

@@ -210,12 +210,12 @@ def test_a_full_lane_takes_a_fatal_record_however_much_else_has_come():
     assert takes(fatal(1, "h1"))
 
 
-def test_a_post_that_has_expired_here_counts_as_held():
+def test_a_post_that_has_expired_here_is_not_acknowledged_until_it_is_held_again():
     store, posted = EvidenceStore("urgent", (), Holdings()), batch(lane="urgent")
     store.set_serving(True)
     store.forget(Holdings.of([posted]))
     (answer,) = store.on_enquiry("api", Enquiry(posted))
-    assert answer.message.firsts == (1,)
+    assert answer.message.firsts == () and store.gaps.wants(posted)  # from a peer that has it still
 
 
 def test_a_disk_whose_writes_keep_failing_says_how_much_it_lacks():

@@ -110,7 +110,7 @@ def test_what_follows_a_failed_sync_is_found_by_a_reader_that_saw_the_failed_wri
 
 
 @pytest.mark.parametrize("disk", ["its own", "a little older", "much older", "empty"])
-def test_a_cursor_skips_nothing_on_any_disk(tmp_path, disk):
+def test_a_cursor_skips_and_repeats_nothing_on_any_disk(tmp_path, disk):
     def start(*firsts):
         segments = Segments(folder, 1 << 20, 1 << 20, KEEP_S)
         for first in firsts:
@@ -126,7 +126,7 @@ def test_a_cursor_skips_nothing_on_any_disk(tmp_path, disk):
     if last := {"its own": 3, "a little older": 2, "much older": 1}.get(disk):
         shutil.copytree(tmp_path / f"after {last}", folder)
     start(4, 5, 6)
-    if disk in ("much older", "empty"):
+    if disk != "its own":
         with pytest.raises(ForeignCursor):
             texts(reader, cursor)
     else:

@@ -10,7 +10,7 @@ import structlog
 from firstfault.cli.logfmt import log_to_stderr
 from firstfault.cli.options import cluster_file_option, plain_errors
 from firstfault.config.cluster import load_config
-from firstfault.coordinator.process import CoordinatorError, Superseded, run_coordinator
+from firstfault.coordinator.process import CoordinatorError, MustStartAgain, run_coordinator
 
 
 @click.command()
@@ -30,6 +30,6 @@ def coordinator(path: Path, name: str | None) -> None:
             raise click.UsageError(f"--name must be one of {', '.join(config.names)}")
         try:
             run_coordinator(config, name)
-        except Superseded as why:
+        except MustStartAgain as why:
             structlog.get_logger().warning(str(why))
             os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])

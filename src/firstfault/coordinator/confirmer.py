@@ -1,4 +1,7 @@
-"""Asks each of this coordinator's stores whether it holds all that has been acknowledged."""
+"""Asks each of this coordinator's stores whether it holds all that has been acknowledged.
+
+Each is told what searches have found of its files, and does not answer if some of them is lost.
+"""
 
 import asyncio
 import secrets
@@ -8,6 +11,8 @@ from functools import cached_property, partial
 
 from firstfault.evidence.events import Lane
 from firstfault.store.messages import Confirm, Confirmation
+from firstfault.store.reader import EvidenceReader
+from firstfault.store.segments import URGENT_FOLDER, bulk_folder
 from firstfault.wire.frames import frame
 from firstfault.wire.members import Location
 from firstfault.wire.network import Network, PeerLink
@@ -26,25 +31,32 @@ class Confirmer:
         self._answered = asyncio.Event()
         self._turn = asyncio.Lock()
 
-    async def confirm(self) -> bool:
+    async def confirm(self, reader: EvidenceReader) -> bool:
         """One round is under way at a time, and serves all who called before it began."""
         before = self._ticket
         async with self._turn:
             if self._ticket == before:
-                await self._ask()
+                await self._ask(reader)
         return self._confirmed > before
 
-    async def _ask(self) -> None:
+    async def _ask(self, reader: EvidenceReader) -> None:
         self._ticket += 1
         self._unanswered = set(self._links)
+        folders = {port: bulk_folder(shard) for shard, port in enumerate(self._me.bulk_ports)}
+        folders[self._me.port] = URGENT_FOLDER
+        findings = await asyncio.to_thread(
+            lambda: {port: reader.findings(folder) for port, folder in folders.items()}
+        )
         self._answered.clear()
         until_s = time.monotonic() + PATIENCE_S
         while self._unanswered and time.monotonic() < until_s:
             for port in self._unanswered:
                 lane: Lane = "urgent" if port == self._me.port else "bulk"
-                self._links[port].send(frame(Confirm(lane, self._ticket)))
+                self._links[port].send(frame(Confirm(lane, self._ticket, findings[port])))
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._answered.wait(), RESEND_S)
+        for port in folders.keys() - self._unanswered:
+            reader.clear(folders[port], findings[port])
 
     @cached_property
     def _links(self) -> dict[int, PeerLink]:

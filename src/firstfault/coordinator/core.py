@@ -22,7 +22,7 @@ from firstfault.coordinator.membership import Membership, members_in
 from firstfault.coordinator.orphans import Orphans, opens_incarnation
 from firstfault.coordinator.replay import LedgerReplay
 from firstfault.coordinator.rollback_check import RollbackCheck
-from firstfault.coordinator.sifting import sift
+from firstfault.coordinator.sifting import is_posted_before, sift
 from firstfault.effects import Broadcast, Now, Send
 from firstfault.evidence.batch import BadBatch, Batch
 from firstfault.evidence.events import Lane
@@ -423,9 +423,11 @@ class CoordinatorCore:
 
     def _show_decider(self, batches: Iterable[Batch], now: Now) -> list[Effect]:
         effects: list[Effect] = []
+        state = self.decider.state
         for batch in batches:
             with suppress(BadBatch):  # stored by a peer or an earlier life; no use as evidence
-                effects += self.decider.on_batch(batch, now)
+                if not (state.renewals and is_posted_before(batch, state.ledger)):
+                    effects += self.decider.on_batch(batch, now)
         return effects
 
     def _store_of(self, lane: Lane) -> EvidenceStore:

@@ -10,6 +10,7 @@ import socket
 import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -56,14 +57,16 @@ class Gateway:
         )
         self._store = EvidenceStore("bulk", (), Holdings.of(segments.recover()))
         self._repair = Repair(name, Members(config.names), self._store)
-        self._store_disk = StoreDisk(segments, self._store, self._on_stored, self._on_loaded)
+        self._regranted = asyncio.Event()  # there may be copying to do, or news to report
+        self._store_disk = StoreDisk(
+            segments, self._store, self._on_stored, self._on_loaded, self._regranted.set
+        )
         network = Network(Peer("coordinator", name), config.credentials, machine.gate)
         self._endpoint = Endpoint(network, config.names)
         self._parent = Pipe(Grant, self._on_grant, stop)
         self._alarm = Alarm(self._tick)
         self._next_commit_s = 0.0
         self._heard_at_s: dict[str, float] = {}  # each peer, or else when it became one
-        self._regranted = asyncio.Event()  # there may be copying to do, or a cover to earn
 
     async def run(self, sock: socket.socket, parent: socket.socket) -> None:
         endpoint = self._endpoint
@@ -131,9 +134,12 @@ class Gateway:
         if isinstance(message, WantCopies):
             self._store_disk.search(message, lambda found: self._carry_out([Send(sender, found)]))
         elif isinstance(message, Confirm):
-            self._carry_out(self._store.on_confirm(sender, message, self._machine.now()))
+            self._store_disk.confirm(message, partial(self._confirm, sender, message))
         else:
             self._on_post(sender, message)
+
+    def _confirm(self, sender: str, ask: Confirm) -> None:
+        self._carry_out(self._store.on_confirm(sender, ask, self._machine.now()))
 
     def _on_post(self, sender: str, batch: Batch) -> None:
         # Stored at two gateways, a resend would count twice.

@@ -8,7 +8,7 @@ from itertools import chain
 import structlog
 
 from firstfault.coordinator.core import CoordinatorCore, Effect
-from firstfault.coordinator.ledger_files import DECIDER, LedgerFiles, code_digest
+from firstfault.coordinator.ledger_files import DECIDER, LedgerFiles, LostVolume, code_digest
 from firstfault.coordinator.machine import DiskThread, Machine
 from firstfault.coordinator.superseded import find_orphans
 from firstfault.ledger.chosen import Volume
@@ -27,7 +27,9 @@ class LedgerDisk:
         core: CoordinatorCore,
         machine: Machine,
         carry_out: Callable[[Sequence[Effect]], None],
+        on_damage: Callable[[str], None],
     ) -> None:
+        self._on_damage = on_damage
         self._files, self._core, self._machine, self._carry_out = files, core, machine, carry_out
         self._writer, self._other = DiskThread(), DiskThread()  # no vote waits for a snapshot
         self._reading: set[str] = set()  # peers; each has at most one read of a volume queued
@@ -54,7 +56,9 @@ class LedgerDisk:
 
     def _recalled(self, peer: str, volume: Volume | OSError) -> None:
         self._reading.remove(peer)
-        if isinstance(volume, OSError):
+        if isinstance(volume, LostVolume):
+            self._on_damage(str(volume))
+        elif isinstance(volume, OSError):
             _log.warning("cannot read the ledger for a peer", error=str(volume))
         else:
             self._carry_out(self._core.on_recalled(peer, volume, self._machine.now()))

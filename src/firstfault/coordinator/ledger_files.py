@@ -35,6 +35,10 @@ VOLUMES_FOLDER, _VOLUME, _SNAPSHOT = "ledger", "volume", "snapshot"
 _log = structlog.get_logger()
 
 
+class LostVolume(OSError):
+    """It is damaged or gone. Only a new start fetches its values again."""
+
+
 @cache
 def code_digest() -> str:
     """Of this package's source and of what pickles it. Any change makes snapshots start afresh."""
@@ -68,10 +72,10 @@ class Volumes:
         """From that slot to the end of its volume."""
         firsts = sorted(int(path.stem) for path in self._folder.glob("[0-9]" * 12 + ".log"))
         path = self._path(firsts[bisect_right(firsts, slot) - 1] if firsts else 0)
-        found = read_records(path, _VOLUME)
+        found = read_records(path, _VOLUME) if firsts else []
         if len(found) == 2 and (marks := _decode_marks(found[0]))[0].slot <= slot < marks[1].slot:
             return Volume(*marks, _decode_values(zstandard.decompress(found[1]))).since(slot)
-        raise OSError(f"{path} is damaged; a restart of this coordinator repairs it from its peers")
+        raise LostVolume(f"{path} is damaged; a restart of this coordinator repairs it from peers")
 
     def values(self, first: int, end: int) -> Iterator[bytes]:
         while first < end:

@@ -16,6 +16,7 @@ from firstfault.coordinator.poster import Poster
 from firstfault.evidence.batch import Batch
 from firstfault.evidence.events import Event
 from firstfault.records import Request
+from firstfault.store.reader import EvidenceReader
 from firstfault.wire.frames import decoder, frame
 from firstfault.wire.network import Network
 from firstfault.wire.pipe import Pipe
@@ -61,9 +62,9 @@ class LocalClient:
         """A count of entries that covers all that any client had seen by the time of this call."""
         return int(await self._ask(calls.Barrier(), timeout_s, int))
 
-    async def holds_all_events(self) -> bool:
+    async def holds_all_events(self, reader: EvidenceReader) -> bool:
         """Whether this disk is seen, soon, to hold every event acknowledged before this call."""
-        return await self._confirmer.confirm()
+        return await self._confirmer.confirm(reader)
 
     async def request(self, request: Request, request_id: str, actor: str, timeout_s: float) -> int:
         """The index of the entry that records it. Raises Refused or NoQuorum."""

@@ -55,8 +55,12 @@ class CoordinatorError(Exception):
     """The coordinator cannot start, or cannot go on."""
 
 
-class Superseded(CoordinatorError):
-    """The coordinator must start again, and then catches up."""
+class MustStartAgain(CoordinatorError):
+    """The coordinator then catches up."""
+
+
+class Superseded(MustStartAgain):
+    """Its ledger is first set aside."""
 
 
 def run_coordinator(config: Config, name: str, machine: Callable[[], Machine] = Machine) -> None:
@@ -121,8 +125,11 @@ async def _decide(
         why = f"a `recover` went on without records that {name} holds, so it sets its ledger aside"
         _finish(ending, Superseded(f"{why} and must start again"))
 
+    def on_damage(damage: str) -> None:
+        _finish(ending, MustStartAgain(damage))
+
     _give_memory_back()
-    server = Server(config, name, machine(), on_lost, on_superseded)
+    server = Server(config, name, machine(), on_lost, on_superseded, on_damage)
     gc.freeze()
     me = config.coordinator(name)
     fronts = len(me.urgent_ports)

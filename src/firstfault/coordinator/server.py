@@ -58,10 +58,12 @@ class Server:
         machine: Machine,
         on_lost: Callable[[str], None],
         on_superseded: Callable[[], None],
+        on_damage: Callable[[str], None],
     ) -> None:
-        """`on_lost` is told of a child process that has ended."""
+        """`on_lost` is told of a child process that has ended, and `on_damage` of a file's loss."""
         me = config.coordinator(name)
         self._config, self._machine, self._on_superseded = config, machine, on_superseded
+        self._on_damage = on_damage
         files = LedgerFiles(me.data, machine.disk)
         segments = Segments(
             me.data / URGENT_FOLDER,
@@ -87,9 +89,11 @@ class Server:
         )
         self._core.ledger.member.files_are_whole = None
         _refuse_a_lone_gap(self._core, me.data, files)
-        self._ledger_disk = LedgerDisk(files, self._core, machine, self._carry_out)
+        self._ledger_disk = LedgerDisk(files, self._core, machine, self._carry_out, on_damage)
         self._served = ServedLives(me.data, self._core.ledger, self._on_served)
-        self._store_disk = StoreDisk(segments, self._core.store, self._on_stored, self._on_loaded)
+        self._store_disk = StoreDisk(
+            segments, self._core.store, self._on_stored, self._on_loaded, self._tell_core_of_stores
+        )
         network = Network(Peer("coordinator", name), config.credentials, machine.gate)
         self._endpoint = Endpoint(network, config.names)
         self._fronts = FrontLinks(
@@ -156,11 +160,14 @@ class Server:
         if isinstance(message, WantCopies):
             self._store_disk.search(message, partial(self._send, (sender,)))
         elif isinstance(message, Confirm):
-            self._perform(self._core.store.on_confirm(sender, message, self._machine.now()))
+            self._store_disk.confirm(message, partial(self._confirm, sender, message))
         elif isinstance(message, Enquiry):
             self._perform(self._core.store.on_enquiry(sender, message))
         else:
             self._perform(self._core.post(sender, message, self._machine.now()))
+
+    def _confirm(self, sender: str, ask: Confirm) -> None:
+        self._perform(self._core.store.on_confirm(sender, ask, self._machine.now()))
 
     def _on_peer(self, peer: str, message: FromPeer) -> None:
         try:
@@ -180,6 +187,8 @@ class Server:
         self._call_server.on_question(question)
 
     def _on_report(self, status: StoreStatus) -> None:
+        if status.damage:
+            self._on_damage(status.damage)
         self._reports.hear(status, self._machine.now().mono_s)
         self._tell_core_of_stores()
 
@@ -197,6 +206,8 @@ class Server:
 
     def _tell_core_of_stores(self) -> None:
         core, (urgent, *bulk) = self._core, self._stores()
+        if urgent.damage:
+            self._on_damage(urgent.damage)
         core.ledger.store_trouble = next(filter(None, (s.trouble for s in (urgent, *bulk))), "")
         core.membership.gateways = {s.folder: (s.settled, s.unrepaired) for s in bulk}
         self._ledger_disk.review()

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 
-from firstfault.evidence.batch import Batch
+from firstfault.evidence.batch import Batch, unseal
 from firstfault.store.holdings import Holdings
 
 _REPORTS = ("symptom/", "report/")  # of where ranks are, and never a fault's own record
@@ -23,6 +23,14 @@ def sift(stored: Iterable[Batch]) -> tuple[Holdings, list[Batch]]:
         if not (kept and _supersedes(kept[0], batch)):  # a gap is filled newest first
             kept.append(batch)
     return held, records + [batch for kept in reports.values() for batch in kept]
+
+
+def is_posted_before(batch: Batch, ledger: int) -> bool:
+    """Whether it is a post of an earlier release, which named no ledger, and predates this one.
+
+    An agent that knows no ledger knows no slot either. Raises BadBatch.
+    """
+    return not batch.ledger and any(e.slot and e.wall_ns < ledger for e in unseal(batch))
 
 
 def _supersedes(later: Batch, earlier: Batch) -> bool:

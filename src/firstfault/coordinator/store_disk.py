@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections.abc import Callable
 from functools import partial
+from typing import TypeVar
 
 import structlog
 
@@ -12,14 +13,17 @@ from firstfault.evidence.batch import Batch
 from firstfault.store import copies
 from firstfault.store.core import EvidenceStore
 from firstfault.store.holdings import Holdings
-from firstfault.store.messages import Copies, LoadPage, Store, WantCopies
-from firstfault.store.segments import Segments
+from firstfault.store.messages import Confirm, Copies, Findings, LoadPage, Store, WantCopies
+from firstfault.store.segments import LostEvidence, Segments
 from firstfault.store.status import StoreStatus
 
 EXPIRY_GAP_S = 1.0
 SLOW_WRITE_S = 2.0
 TRIAL_GAP_S = 10.0  # a quiet lane would otherwise show a failed write for ever
+SWEEP_GAP_S = 10.0  # between looks for files that are gone or short, though nobody reads them
 MAX_SEARCHES = 64  # queued; whoever is not answered asks again
+
+T = TypeVar("T")
 
 _log = structlog.get_logger()
 
@@ -31,10 +35,15 @@ class StoreDisk:
         store: EvidenceStore,
         on_stored: Callable[[Store, bool], None],
         on_loaded: Callable[[LoadPage, list[Batch], int | None], None],
+        on_damage: Callable[[], None] = lambda: None,
     ) -> None:
+        """After `on_damage`, `damage` says what is lost, and the coordinator must start again."""
+        self.damage, self._on_damage = "", on_damage
+        self._checking = self._checked = 0  # tickets
         self._segments, self._store = segments, store
         self._on_stored, self._on_loaded = on_stored, on_loaded
         self._thread, self._searcher = DiskThread(), DiskThread()  # no write waits for a search
+        self._checker = DiskThread()  # and no confirmation for either
         self._searches: dict[int, tuple[WantCopies, Callable[[Copies], None]]] = {}  # by ticket
         self._loading: set[str] = set()  # peers; each has at most one read queued
         self._writing_since_s: float | None = None
@@ -43,6 +52,53 @@ class StoreDisk:
         store.has_reserve_for = segments.has_reserve_for
         self._note_size()
         self._expire()
+        self._sweep_later()
+
+    def confirm(self, ask: Confirm, then: Callable[[], None]) -> None:
+        """Calls `then` unless the asker's findings show a loss. Whoever waits asks again."""
+
+        def checked(error: OSError | None) -> None:
+            self._checking = 0
+            if error:
+                _log.warning("cannot check the evidence", error=str(error))
+            else:
+                self._checked = ask.ticket
+                then()
+
+        if self.damage:
+            return
+        if ask.ticket == self._checked or not self._segments.doubted(ask.findings):
+            then()
+        elif not self._checking:
+            self._checking = ask.ticket
+            self._read(self._checker, partial(self._segments.check, ask.findings), checked)
+
+    def _sweep_later(self, _: object = None) -> None:
+        sweep = partial(self._segments.check, Findings())
+        loop = asyncio.get_running_loop()
+        loop.call_later(SWEEP_GAP_S, self._read, self._searcher, sweep, self._sweep_later)
+
+    def _read(
+        self, thread: DiskThread, call: Callable[[], T], then: Callable[[T | OSError], None]
+    ) -> None:
+        def read() -> T | LostEvidence:
+            try:
+                return call()
+            except LostEvidence as loss:
+                return loss
+
+        def done(found: T | LostEvidence | OSError) -> None:
+            if isinstance(found, LostEvidence):
+                self._give_up(str(found))
+            else:
+                then(found)
+
+        thread.run(read, done)
+
+    def _give_up(self, damage: str) -> None:
+        self.damage = damage
+        self._store.set_serving(False)
+        self._on_damage()
 
     def store(self, effect: Store) -> None:
         self._writing_since_s = time.monotonic()
@@ -53,7 +109,7 @@ class StoreDisk:
         if effect.peer not in self._loading:
             self._loading.add(effect.peer)
             read = partial(self._segments.page, effect.fetch.page)
-            self._thread.run(read, partial(self._loaded, effect))
+            self._read(self._thread, read, partial(self._loaded, effect))
 
     def search(self, ask: WantCopies, reply: Callable[[Copies], None]) -> None:
         if ask.ticket in self._searches or len(self._searches) >= MAX_SEARCHES:
@@ -80,8 +136,8 @@ class StoreDisk:
 
         waiting, is_repaired = [ask for ask, _ in self._searches.values()], self._is_repaired
         asks = [ask for ask in waiting if ask.host == waiting[0].host]
-        segments = self._segments.with_hardware_of(asks[0].host)
-        self._searcher.run(partial(copies.find, asks, segments), searched)
+        batches = self._segments.with_hardware_of(asks[0].host)
+        self._read(self._searcher, partial(copies.find, asks, batches), searched)
 
     def review(self, then: Callable[[], None] = lambda: None) -> None:
         """Records on disk that the store is repaired, once it is, and calls `then`."""
@@ -104,7 +160,8 @@ class StoreDisk:
             folder=self._segments.folder.name,
             size_bytes=self._segments.size_bytes,
             limit_bytes=self._segments.limit_bytes,
-            trouble=slow or self._trouble or full,
+            trouble=self.damage or slow or self._trouble or full,
+            damage=self.damage,
             stored_events=self._store.stored_events,
             is_whole=self._segments.wholeness.is_whole,
             streams=len(self._store.held),
@@ -144,6 +201,9 @@ class StoreDisk:
         self._thread.run(partial(self._segments.expire, time.monotonic()), self._expired)
 
     def _expired(self, held: Holdings | OSError | None) -> None:
+        if path := self._segments.dropped_unread:
+            self._give_up(f"{path} could not be read when it expired")
+            return
         if isinstance(held, Holdings):
             self._store.forget(held, self._segments.keep_s)
             self._note_size()

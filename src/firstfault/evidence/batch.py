@@ -43,6 +43,7 @@ class Batch(Struct, frozen=True, array_like=True, gc=False, tag="batch"):
     payload: bytes
     ledger: int = 0  # `Orders.ledger` as its sender knows it; 0 if it knows of none
     telling: bool = False  # it holds a report that was asked for, or at which waiting may end
+    posted_s: int = 0  # of a monitor's post, whose stream is used again once it has expired
 
 
 def seal(events: Sequence[Event], telling: bool = False) -> Batch:

@@ -63,6 +63,9 @@ class Census:
     def on_new_life(self, peer: str) -> None:
         self._sources.pop(peer, None)
 
+    def start_over(self) -> None:
+        self._sources.clear()
+
     def review(self) -> list[Send]:
         """Call it only while this store is repaired."""
         if self._waiting is None:

@@ -1,15 +1,14 @@
 """Finds the stored copies of some hardware lines of one host, for a monitor's post."""
 
 from collections.abc import Iterable, Sequence
-from pathlib import Path
 
 import xxhash
 from msgspec.structs import replace
 
+from firstfault.evidence.batch import Batch
 from firstfault.evidence.events import Event
 from firstfault.store.messages import WantCopies
-from firstfault.store.reader import events_of, records_of
-from firstfault.store.segments import decode_group, has_hardware
+from firstfault.store.reader import events_of
 
 Found = tuple[tuple[int, Event], ...]
 
@@ -18,18 +17,16 @@ def digest(line: str) -> int:
     return xxhash.xxh3_64_intdigest(line.strip().encode(errors="replace"))
 
 
-def find(asks: Sequence[WantCopies], segments: Iterable[Path]) -> list[Found]:
-    """For each ask and line: the post's own first copy, and the earliest other. Reads the disk.
+def find(asks: Sequence[WantCopies], batches: Iterable[Batch]) -> list[Found]:
+    """For each ask and line: the post's own first copy, and the earliest other.
 
     The asks are of one host, and share one pass, since a monitor may send many posts at once.
     """
-    host, found = asks[0].host, [dict[tuple[int, bool], Event]() for _ in asks]
+    found = [dict[tuple[int, bool], Event]() for _ in asks]
     askers: dict[int, list[int]] = {}
     for index, ask in enumerate(asks):
         for line in ask.lines:
             askers.setdefault(line, []).append(index)
-    groups = (decode_group(record.body) for path in segments for record in records_of(path, 0))
-    batches = (b for group in groups for b in group if b.host == host and has_hardware(b))
     for event in (e for batch in batches for e in events_of(batch) if e.role == "hardware"):
         for index in askers.get(line := digest(event.text), ()):
             key = line, event.incarnation == asks[index].incarnation

@@ -120,7 +120,8 @@ class EvidenceStore:
     def on_enquiry(self, sender: str, enquiry: Enquiry) -> list[Effect]:
         """No answer comes before it has caught up, nor while the batch is written."""
         header = enquiry.header
-        is_held = not self.gaps.wants(header)  # or it was, and would not be fetched again
+        is_held = self.held.covers(header)
+        self.gaps.on_repeated(header)
         if not self.serving or (self.knows(header) and not is_held):
             return []
         firsts = (header.first,) if is_held else ()
@@ -212,6 +213,8 @@ class EvidenceStore:
     def forget(self, expired: Holdings, keep_s: float = inf) -> None:
         self.held.discard(expired)
         self.gaps.on_expired(expired, keep_s, self._now_s)
+        if expired.has_posts:  # a peer may have listed a later post while this one stood for it
+            self._census.start_over()
 
     def _on_fill(self, peer: str, fill: Fill) -> list[Effect]:
         if self._fetched and self._queued_bytes >= MAX_QUEUED_BYTES:

@@ -42,7 +42,7 @@ class _Pass:
 
 class GapFiller:
     def __init__(self, lane: Lane, peers: tuple[str, ...], held: Holdings) -> None:
-        # Dropped by retention, so not to be fetched again: lately, and in the period before.
+        # Dropped by retention, lately and in the period before. Only a later post of it is fetched.
         self._expired = [Holdings(), Holdings()]
         self._expired_since_s: float | None = None
         self._put_off: dict[str, Holdings] = {}  # what each peer offered during a pass
@@ -78,14 +78,22 @@ class GapFiller:
         self._expired[0].update(expired)
 
     def wants(self, batch: Batch) -> bool:
-        return not any(known.covers(batch) for known in (self._held, *self._expired))
+        expired = (each.covers(batch) and not each.predates(batch) for each in self._expired)
+        return not (self._held.covers(batch) or any(expired))
+
+    def on_repeated(self, batch: Batch) -> None:
+        """Its sender waits for a majority to hold it, so it is offered and fetched afresh."""
+        for expired in self._expired:
+            expired.discard(Holdings.of([batch]))
+        self._offered_s.clear()
 
     def lacking(self, inventory: Inventory) -> Holdings:
         return self.less_known(self._held.lack_of(inventory))
 
     def less_known(self, wanted: Holdings) -> Holdings:
-        for known in (self._held, *self._expired):
-            wanted.discard(known)
+        wanted.discard(self._held)
+        for expired in self._expired:
+            wanted.discard(expired, keep_later_posts=True)
         return wanted
 
     def covers(self, inventory: Inventory) -> bool:

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from itertools import chain, islice
 from sys import intern
 
@@ -18,17 +18,19 @@ class Inventory(Struct, frozen=True, array_like=True, gc=False):
     """Holdings at one moment, as they are sent."""
 
     streams: tuple[tuple[Stream, tuple[int, ...]], ...] = ()
+    posted_s: tuple[int, ...] = ()  # of each stream in turn, if any is a post's
 
 
 class Holdings:
     """A stream's runs are one ascending list of edges: first held, first missing, first held...
 
-    Streams are kept in the order in which they last grew.
+    Streams are kept in the order in which they last grew. A post's also has its `Batch.posted_s`.
     """
 
     def __init__(self, inventory: Inventory | None = None) -> None:
         streams = inventory.streams if inventory else ()
         self._edges: dict[Stream, list[int]] = {stream: list(edges) for stream, edges in streams}
+        self._posted_s = _posts_in(inventory, self._edges) if inventory else {}
 
     @classmethod
     def of(cls, batches: Iterable[Batch]) -> Holdings:
@@ -44,10 +46,23 @@ class Holdings:
     def add(self, batch: Batch) -> None:
         stream = (intern(batch.host), batch.incarnation)
         edges = self._edges[stream] = self._edges.pop(stream, [])
+        if batch.posted_s:
+            self._stamp(stream, batch.posted_s)
         if edges and edges[-1] == batch.first:
             edges[-1] += batch.count
         else:
             _paint(edges, batch.first, batch.first + batch.count, held=True)
+
+    def _stamp(self, stream: Stream, posted_s: int) -> None:
+        self._posted_s[stream] = max(posted_s, self._posted_s.get(stream, 0))
+
+    @property
+    def has_posts(self) -> bool:
+        return bool(self._posted_s)
+
+    def predates(self, batch: Batch) -> bool:
+        """Whether that batch was posted later than any of its stream that this has."""
+        return self._posted_s.get((batch.host, batch.incarnation), 0) < batch.posted_s
 
     def covers(self, batch: Batch) -> bool:
         edges = self._edges.get((batch.host, batch.incarnation), ())
@@ -67,6 +82,7 @@ class Holdings:
                 theirs and (own := held.get(stream)) and own[0] <= theirs[0] <= theirs[-1] <= own[1]
             )
         }
+        lacking._posted_s = _posts_in(inventory, lacking._edges) if lacking else {}
         return lacking
 
     def count(self) -> int:
@@ -78,10 +94,15 @@ class Holdings:
             edges = self._edges.setdefault(stream, [])
             for start, end in zip(theirs[::2], theirs[1::2], strict=False):
                 _paint(edges, start, end, held=True)
+        for stream, posted_s in other._posted_s.items():
+            self._stamp(stream, posted_s)
 
-    def discard(self, other: Holdings) -> None:
+    def discard(self, other: Holdings, keep_later_posts: bool = False) -> None:
+        posts = self._posted_s if keep_later_posts else {}
         few, many = sorted((self._edges, other._edges), key=len)
         for stream in [stream for stream in few if stream in many]:
+            if posts and posts.get(stream, 0) > other._posted_s.get(stream, 0):
+                continue
             edges, theirs = self._edges[stream], other._edges[stream]
             if not (len(theirs) == 2 and edges and theirs[0] <= edges[0] <= edges[-1] <= theirs[1]):
                 for start, end in zip(theirs[::2], theirs[1::2], strict=False):
@@ -89,20 +110,29 @@ class Holdings:
                 if edges:
                     continue
             del self._edges[stream]
+            self._posted_s.pop(stream, None)
 
     def inventory(self) -> Inventory:
-        return Inventory(tuple([(stream, tuple(edges)) for stream, edges in self._edges.items()]))
+        return self._listed(self._edges.items())
 
     def latest(self, size: int) -> Inventory:
         """The streams that grew last."""
-        streams = islice(reversed(self._edges.items()), size)
-        return Inventory(tuple([(stream, tuple(edges)) for stream, edges in streams]))
+        return self._listed(islice(reversed(self._edges.items()), size))
 
     def sample(self, start: int, size: int) -> Inventory:
         """The `size` streams that grew last, and as many from `start` on."""
         streams = self._edges.items()
         some = dict(chain(islice(reversed(streams), size), islice(streams, start, start + size)))
-        return Inventory(tuple([(stream, tuple(edges)) for stream, edges in some.items()]))
+        return self._listed(some.items())
+
+    def _listed(self, some: Iterable[tuple[Stream, list[int]]]) -> Inventory:
+        streams, posts = tuple([(stream, tuple(edges)) for stream, edges in some]), self._posted_s
+        return Inventory(streams, tuple([posts.get(s, 0) for s, _ in streams]) if posts else ())
+
+
+def _posts_in(inventory: Inventory, among: Container[Stream]) -> dict[Stream, int]:
+    pairs = zip(inventory.streams, inventory.posted_s, strict=False)
+    return {stream: posted_s for (stream, _), posted_s in pairs if posted_s and stream in among}
 
 
 def _paint(edges: list[int], start: int, end: int, held: bool) -> None:

@@ -56,10 +56,13 @@ class Scan(NamedTuple):
         """Tells this damage from any other, however the file grows; 0 if there is none."""
         if self.damage == "none":
             return 0
-        ends = [HEADER_BYTES, *(record.end for record in self.records)]
+        return 1 + zlib.crc32(repr((self.marker, self.holes())).encode())
+
+    def holes(self, offset: int = 0) -> list[tuple[int, int]]:
+        """Where each begins and ends, in a scan from that offset. A torn end has -1."""
+        ends = [max(offset, HEADER_BYTES), *(record.end for record in self.records)]
         starts = [record.start for record in self.records] + [-1] * (self.damage == "torn")
-        holes = [hole for hole in zip(ends, starts, strict=False) if hole[0] != hole[1]]
-        return 1 + zlib.crc32(repr((self.marker, holes)).encode())
+        return [hole for hole in zip(ends, starts, strict=False) if hole[0] != hole[1]]
 
 
 def scan(path: Path, kind: str, offset: int = 0) -> Scan:
@@ -151,6 +154,7 @@ class LogFile:
         self._marker = found.marker or os.urandom(8)
         self.size_bytes = found.records[-1].end if found.records else HEADER_BYTES
         self.was_cut_back = False  # past whole records, which a reader may have seen
+        self._has_leftovers = False  # of a failed write, which could not be cut off
         self._named = False  # whether the file's name is known to be durable
         if found.damage == "corrupt" and not found.marker:
             self._rewrite()
@@ -189,6 +193,7 @@ class LogFile:
         """
         data = self._encode(records, with_header=self.size_bytes == 0)
         is_whole = False
+        self._cut_back()
         try:
             self._disk.write(self._fd, self.path, data, self.size_bytes)
             is_whole = True
@@ -199,10 +204,22 @@ class LogFile:
             self.was_cut_back |= is_whole
             # After a failed sync Linux may call the pages clean, and a second sync would then
             # succeed with nothing written. So a retry writes them again, from the same offset.
+            self._has_leftovers = True
             with suppress(OSError):
-                os.ftruncate(self._fd, self.size_bytes)
+                self._cut_back()
             raise
         self.size_bytes += len(data)
+
+    def seal(self) -> None:
+        """Makes sure that no failed write is in the file, or can come back. Raises OSError."""
+        self._cut_back()
+        if self.was_cut_back:
+            self._sync()
+
+    def _cut_back(self) -> None:
+        if self._has_leftovers:
+            os.ftruncate(self._fd, self.size_bytes)
+            self._has_leftovers = False
 
     def close(self) -> None:
         if self._fd >= 0:

@@ -63,11 +63,19 @@ class Alive(Struct, frozen=True, array_like=True, gc=False, tag="alive"):
     """Between gateways, each round. One that hears too few cannot tell what it lacks."""
 
 
+class Findings(Struct, frozen=True, array_like=True):
+    """What a reader has seen of one folder's segments. Only their writer knows if that is all."""
+
+    read_to: dict[int, int] = {}  # by number: the end of the last good record
+    holes: frozenset[tuple[int, int, int]] = frozenset()  # number, start and end, until checked
+
+
 class Confirm(Struct, frozen=True, array_like=True, gc=False, tag="confirm"):
     """From a store's own API process, before it calls a search complete."""
 
     lane: Lane
     ticket: int
+    findings: Findings = Findings()
 
 
 class Confirmation(Struct, frozen=True, array_like=True, gc=False, tag="confirmation"):

@@ -3,6 +3,8 @@
 Events come folder by folder, the urgent lane first, each in the order stored. Batch headers are
 used to skip what cannot match, and so is the wording of the segments that are indexed.
 One call does a bounded amount of work, so a page may be short, or even empty, while `more` is true.
+
+A reader passes over damage, and keeps what it saw as `findings`, for the folder's writer to judge.
 """
 
 import re
@@ -21,15 +23,19 @@ from msgspec import Struct
 from firstfault.evidence.batch import MAX_UNPACKED_BYTES, Batch, unpack, unseal
 from firstfault.evidence.events import Event, Lane
 from firstfault.store import wording
+from firstfault.store.folder_reader import FolderReader, scan_segment
 from firstfault.store.holdings import Holdings
-from firstfault.store.logfile import LogRecord, read_marker, scan
+from firstfault.store.logfile import LogRecord, read_marker
+from firstfault.store.messages import Findings
 from firstfault.store.segments import (
     KIND,
     URGENT_FOLDER,
     decode_group,
     segment_numbers,
     segment_path,
+    size_of,
 )
+from firstfault.store.wholeness import last_repair
 
 # One call's work, in units of about a microsecond.
 PAGE_BUDGET = 40_000
@@ -38,9 +44,10 @@ UNPACK_COST = 4
 BYTES_PER_COST = 1000  # of searching unpacked bytes
 HOST_BITS = 1 << 14
 COUNTING_PATIENCE_S = 0.05
-_PAST_THE_END = 10**12 - 1  # of a segment that takes no more
 
-_PLACE = re.compile(r"(urgent|bulk-[0-9]{1,3})((?:\.[0-9]{1,12}){4})(?:-([0-9a-f]{8}))?")
+_PLACE = re.compile(
+    r"(urgent|bulk-[0-9]{1,3})((?:\.[0-9]{1,12}){4})(?:-([0-9a-f]{8})([0-9a-f]{8})?)?"
+)
 
 
 class BadCursor(ValueError):
@@ -113,11 +120,23 @@ class EvidenceReader:
         self._data = data
         self._summaries: dict[tuple[str, int], _Summary] = {}
         self._counting = threading.Lock()
+        self._seen: dict[str, FolderReader] = {}
+
+    @property
+    def has_unchecked_holes(self) -> bool:
+        return any(seen.has_unchecked_holes for seen in self._seen.copy().values())
+
+    def findings(self, folder: str) -> Findings:
+        return self._folder(folder).findings()
+
+    def clear(self, folder: str, findings: Findings) -> None:
+        """The folder's writer has lost nothing by these."""
+        self._seen[folder].clear(findings)
 
     def batches(self, lane: Lane | None = None) -> Iterator[Batch]:
         for folder in self._folders(lane):
             for number in segment_numbers(self._data / folder):
-                for record in self._records(folder, number, 0):
+                for record in scan_segment(segment_path(self._data / folder, number)).records:
                     yield from decode_group(record.body)
 
     def holdings(self, lane: Lane) -> Holdings:
@@ -213,15 +232,19 @@ class EvidenceReader:
         return dict(found), next((e for e in events if query.wants(e.role, e.kind)), None)
 
     def _spell(self, places: dict[str, _Place]) -> str:
-        """Each place bears its file's mark: another disk has other files of the same names."""
+        """Each place bears its file's mark: another disk has other files of the same names.
+
+        It bears that of the last repair too, since a repair stores lost events anew, at the end.
+        """
         parts = []
         for folder, place in places.items():
-            if not (mark := self._mark(folder, place.segment)):  # it is empty, so go by the last
+            if not place.offset:  # the segment may be empty, so go by the last that is not
                 numbers = reversed(segment_numbers(self._data / folder))
-                marks = ((n, self._mark(folder, n)) for n in numbers if n < place.segment)
-                number, mark = next((each for each in marks if each[1]), (0, ""))
-                place = _Place(number, _PAST_THE_END if mark else 0)
-            parts.append(".".join([folder, *map(str, place)]) + (f"-{mark}" if mark else ""))
+                ends = (_Place(n, self._size(folder, n)) for n in numbers if n < place.segment)
+                place = next((end for end in ends if end.offset), _Place())
+            mark = self._mark(folder, place.segment) if place.offset else ""
+            marks = f"-{mark}{self._repair(folder)}" if mark else ""
+            parts.append(".".join([folder, *map(str, place)]) + marks)
         return "_".join(parts)
 
     def _parse(self, cursor: str) -> dict[str, _Place]:
@@ -230,12 +253,24 @@ class EvidenceReader:
             if not (match := _PLACE.fullmatch(part)):
                 raise BadCursor(f"{cursor[:80]!a} is not a cursor")
             folder, place = match[1], _Place(*map(int, match[2][1:].split(".")))
-            if match[3] and match[3] != self._mark(folder, place.segment):
-                oldest = min(segment_numbers(self._data / folder), default=0)
-                if place.segment >= oldest:  # else it has expired, and all that is left is newer
-                    raise ForeignCursor("this cursor is from a disk that has since been replaced")
+            was_repaired = match[4] and match[4] != self._repair(folder)
+            if was_repaired or (match[3] and not self._has(folder, place, match[3])):
+                raise ForeignCursor(
+                    "this cursor is from a disk that has since been replaced, restored or repaired"
+                )
             places[folder] = place
         return places
+
+    def _has(self, folder: str, place: _Place, mark: str) -> bool:
+        is_in_a_record = bool(place.batch or place.event)
+        reaches = self._size(folder, place.segment) >= place.offset + is_in_a_record
+        if reaches and mark == self._mark(folder, place.segment):
+            return True
+        # If it has expired, all that is left is newer.
+        return place.segment < min(segment_numbers(self._data / folder), default=0)
+
+    def _repair(self, folder: str) -> str:
+        return last_repair(self._data / folder)[:4].hex()
 
     def _mark(self, folder: str, number: int) -> str:
         try:
@@ -248,7 +283,10 @@ class EvidenceReader:
         return [URGENT_FOLDER] * (lane != "bulk") + bulk * (lane != "urgent")
 
     def _records(self, folder: str, number: int, offset: int) -> list[LogRecord]:
-        return records_of(segment_path(self._data / folder, number), offset)
+        return self._folder(folder).read(number, offset)
+
+    def _folder(self, name: str) -> FolderReader:
+        return self._seen.get(name) or self._seen.setdefault(name, FolderReader(self._data / name))
 
     def _count_all(self) -> None:
         expired = set(self._summaries)
@@ -268,10 +306,7 @@ class EvidenceReader:
             del self._summaries[key]
 
     def _size(self, folder: str, number: int) -> int:
-        try:
-            return segment_path(self._data / folder, number).stat().st_size
-        except FileNotFoundError:
-            return 0
+        return size_of(segment_path(self._data / folder, number))
 
     def _count(self, folder: str, number: int, summary: _Summary) -> None:
         for record in self._records(folder, number, summary.offset):
@@ -337,20 +372,16 @@ class _Search:
 
 
 def read_wording(segment: Path) -> bytes:
-    draft = wording.WordingDraft()
-    for record in records_of(segment, 0):
+    """Empty for a damaged segment, so that searches open it, and see that."""
+    draft, found = wording.WordingDraft(), scan_segment(segment)
+    if found.damage != "none" or not found.records:
+        return b""
+    for record in found.records:
         for batch in decode_group(record.body):
             draft.add("\n".join([event.text for event in events_of(batch)]))
             if draft.too_varied:
                 return draft.finish()
     return draft.finish()
-
-
-def records_of(segment: Path, offset: int) -> list[LogRecord]:
-    try:
-        return scan(segment, KIND, offset).records
-    except FileNotFoundError:
-        return []  # it has just expired
 
 
 def events_of(batch: Batch) -> list[Event]:

@@ -9,7 +9,7 @@ No wall clock is trusted, so a segment ages only while its coordinator runs. The
 now and then, and whatever a start finds no age for counts as new.
 
 No place in a segment is written twice, since a reader may have seen the first write. So a start,
-and a failed sync, are each followed by a new segment.
+and a failed sync, are each followed by a new segment, but only once the failed write is undone.
 """
 
 import errno
@@ -36,6 +36,7 @@ from firstfault.store.logfile import (
     scan,
     write_records,
 )
+from firstfault.store.messages import Findings
 from firstfault.store.wholeness import Wholeness
 
 KIND = "evidence"
@@ -66,6 +67,13 @@ def segment_path(folder: Path, number: int) -> Path:
 
 def segment_numbers(folder: Path) -> list[int]:
     return sorted(int(path.stem) for path in folder.glob("[0-9]" * 10 + ".log"))
+
+
+def size_of(segment: Path) -> int:
+    try:
+        return segment.stat().st_size
+    except FileNotFoundError:
+        return 0
 
 
 def read_segment(folder: Path, number: int) -> list[Batch]:
@@ -115,6 +123,7 @@ class Segments:
             age_s = age_s if aged_bytes == size_bytes else 0.0
             self._segments[number] = _Segment(size_bytes, self._saved_s - age_s)
         self.size_bytes = sum(segment.size_bytes for segment in self._segments.values())
+        self.dropped_unread: Path | None = None  # so its store still believes that it holds those
         self._by_host, self._by_all = Counter[str](), 0  # bytes, once it has been recovered
         self.wholeness = Wholeness(folder, not self._segments, disk)
         newest = segment_path(folder, last := max(self._segments, default=0))
@@ -155,10 +164,39 @@ class Segments:
         is_left = self.size_bytes < self.limit_bytes * (1 + RESERVE)
         return is_left and self._by_host[host] < large_bytes
 
-    def with_hardware_of(self, host: str) -> list[Path]:
-        """Any thread may ask."""
-        segments = self._segments.copy().items()
-        return [segment_path(self.folder, n) for n, each in segments if host in each.hardware]
+    def with_hardware_of(self, host: str) -> Iterator[Batch]:
+        """Any thread may ask. Raises LostEvidence."""
+        for number, segment in self._segments.copy().items():
+            groups = self._groups(number) if host in segment.hardware else []
+            for group in map(decode_group, groups):
+                yield from (batch for batch in group if batch.host == host and has_hardware(batch))
+
+    def doubted(self, findings: Findings) -> list[int]:
+        """The segments of which a reader has not seen all. Any thread may ask, and none waits."""
+        holed, segments = {number for number, _, _ in findings.holes}, self._segments.copy().items()
+        read_to = findings.read_to
+        return [n for n, each in segments if n in holed or read_to.get(n, 0) < each.size_bytes]
+
+    def check(self, findings: Findings) -> None:
+        """Raises LostEvidence if that is because they have lost some. Any thread may ask."""
+        holed = {number for number, _, _ in findings.holes}
+        for number in self.doubted(findings):
+            if number in holed or self._is_short(number):
+                self._groups(number)
+
+    def _is_short(self, number: int) -> bool:
+        size_bytes = segment.size_bytes if (segment := self._segments.get(number)) else 0
+        return size_of(segment_path(self.folder, number)) < size_bytes
+
+    def _groups(self, number: int) -> list[bytes]:
+        """Raises LostEvidence rather than give less than was stored."""
+        stored = segment.groups if (segment := self._segments.get(number)) else 0
+        path, groups = segment_path(self.folder, number), []
+        with suppress(FileNotFoundError):
+            groups = read_records(path, KIND)
+        if len(groups) < stored and number in self._segments:  # or else it has just expired
+            raise LostEvidence(f"{path} was damaged or removed. A restart repairs it from peers")
+        return groups
 
     def _count(self, batches: Sequence[Batch], sign: int = 1) -> Sequence[Batch]:
         for batch in batches:
@@ -215,14 +253,11 @@ class Segments:
         """
         number = self._number if number is None else number
         older = max((each for each in self._segments if each < number), default=None)
-        if not (segment := self._segments.get(number)):
-            return [], older
-        path = segment_path(self.folder, number)
-        groups = read_records(path, KIND) if path.exists() else []
-        if len(groups) < segment.groups:
+        try:
+            return [batch for group in self._groups(number) for batch in decode_group(group)], older
+        except LostEvidence:
             self.wholeness.spoil()
-            raise LostEvidence(f"{path} was damaged or removed. A restart repairs it from peers")
-        return [batch for group in groups for batch in decode_group(group)], older
+            raise
 
     def expire(self, now_s: float) -> Holdings | None:
         """Deletes the oldest segment if its time has come, and returns what it held."""
@@ -242,8 +277,10 @@ class Segments:
             return None
         path, held = segment_path(self.folder, number), Holdings()
         try:
-            held = Holdings.of(self._count(read_segment(self.folder, number), -1))
-        except (OSError, WrongFormat) as error:
+            batches = [batch for group in self._groups(number) for batch in decode_group(group)]
+            held = Holdings.of(self._count(batches, -1))
+        except (OSError, WrongFormat, LostEvidence) as error:
+            self.dropped_unread = path
             _log.warning("an expired file cannot be read", file=str(path), error=str(error))
         self.size_bytes -= self._segments.pop(number).size_bytes
         with suppress(OSError):
@@ -273,6 +310,8 @@ class Segments:
         self._file.close()
 
     def _open(self, number: int) -> None:
+        if hasattr(self, "_file"):
+            self._file.seal()
         file = LogFile(segment_path(self.folder, number), KIND, self._disk)
         file.take_recovered()
         if hasattr(self, "_file"):

@@ -10,6 +10,7 @@ class StoreStatus(Struct, frozen=True, kw_only=True):
     size_bytes: int = 0
     limit_bytes: int = 0
     trouble: str = ""  # why nothing is being stored, if so
+    damage: str = ""  # what its files have lost since the start, which only a start repairs
     stored_events: int = 0
     is_whole: bool | None = None  # neither new nor damaged, or repaired since; None until read
     streams: int = 0  # one for each post that is kept, and each life of an agent

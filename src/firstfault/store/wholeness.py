@@ -16,7 +16,7 @@ import msgspec
 from firstfault.files import sync_folder
 from firstfault.store.disk import REAL_DISK, Disk, open_private
 from firstfault.store.extent import Extent, ExtentFile
-from firstfault.store.logfile import read_records, write_records
+from firstfault.store.logfile import read_marker, read_records, write_records
 
 FILE = KIND = "whole"
 
@@ -27,6 +27,14 @@ def was_put_back(data: Path) -> bool:
     """Whether a directory was renamed, or given an old time, since a file last came or went."""
     stat = data.stat() if data.is_dir() else None
     return bool(stat and stat.st_ctime_ns > stat.st_mtime_ns)
+
+
+def last_repair(folder: Path) -> bytes:
+    """Tells one repair of a folder from any other. Empty if it has had none, or needs one."""
+    try:
+        return read_marker(folder / FILE, KIND)
+    except (OSError, ValueError):
+        return b""
 
 
 class Wholeness:

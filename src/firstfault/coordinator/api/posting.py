@@ -190,9 +190,10 @@ def _is_old(line: str, wall_ns: int) -> bool:
     return bool(dated and now and abs(now.since(dated)) > stamps.DAY_S)
 
 
-def batches(made: list[Event]) -> list[Batch]:
-    """The urgent ones first."""
+def batches(made: list[Event], ledger: int = 0) -> list[Batch]:
+    """The urgent ones first. Their events' slots mean nothing in any other ledger."""
     streams: dict[tuple[int, str], list[Event]] = {}
     for event in sorted(made, key=lambda event: event.lane != "urgent"):
         streams.setdefault((event.incarnation, event.lane), []).append(event)
-    return list(map(seal, streams.values()))
+    posted_s = made[0].wall_ns // 10**9
+    return [replace(seal(each), ledger=ledger, posted_s=posted_s) for each in streams.values()]

@@ -96,6 +96,8 @@ class Service:
                 with suppress(NoQuorum):
                     await self.look()
             await asyncio.to_thread(self.reports.reader.counts)
+            if self.reports.reader.has_unchecked_holes:
+                await self.local.holds_all_events(self.reports.reader)
             await asyncio.sleep(COUNT_EVERY_S)
 
     async def _fold(self, wait_s: float = 0.0) -> bool:
@@ -184,12 +186,13 @@ class Service:
 
     async def _complete(self, page: EventPage, query: EventQuery) -> EventPage:
         """A search has reached the end of this disk, and peers may have acknowledged more."""
-        if (quorum := self.reports.quorum) and len(quorum.members) == 1:
-            return page
-        if not await self.local.holds_all_events():
+        reader = self.reports.reader
+        if not await self.local.holds_all_events(reader):
             return replace(page, missing=1)
         onward = replace(query, cursor=page.cursor, limit=query.limit - len(page.events))
         rest = await asyncio.to_thread(self.reports.events, onward)
+        if reader.has_unchecked_holes and not await self.local.holds_all_events(reader):
+            rest = replace(rest, missing=1)
         return replace(rest, events=page.events + rest.events)
 
     async def bundle(self, number: int) -> bytes:
@@ -269,6 +272,7 @@ class Service:
         await self._be_current()
         self.reports.known([posted.host])
         epoch, slot, wall_ns = self.state.view.epoch, self.state.slot, time.time_ns()
+        ledger = self.state.ledger
         lines = await asyncio.to_thread(posting.sought, posted, self.state, wall_ns)
         stored: list[Event] = []
         if lines:
@@ -278,7 +282,7 @@ class Service:
         events = await asyncio.to_thread(
             posting.events, posted, epoch, slot, wall_ns, voided, stored
         )
-        batches = posting.batches(events)
+        batches = posting.batches(events, ledger)
         if batches[0].lane == "bulk" and any(s.streams >= MAX_POSTS for s in self.reports.stores):
             raise TooMany(
                 f"a gateway holds {MAX_POSTS:,} posts, which is the most, so only fatal records are"
