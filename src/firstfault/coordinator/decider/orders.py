@@ -45,6 +45,7 @@ _NOT_FOR_AGENTS = (
     | records.Coordinators
     | records.QueueDiagnosis
     | records.Diagnose
+    | records.Exchanged
 )
 
 
