@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from firstfault import records
 from firstfault.coordinator.api import posting
 from firstfault.ledger.core import CannotRecover
 from firstfault.report.models import Posted

@@ -91,6 +91,9 @@ class Ledger:
             await asyncio.sleep(0.01)
         return self.values[since:]
 
+    async def holds_all_events(self, reader) -> bool:
+        return True
+
     async def barrier(self, timeout_s):
         return len(self.values)
 

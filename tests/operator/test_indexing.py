@@ -3,7 +3,7 @@ import sys
 
 from firstfault.coordinator.api import indexing
 from firstfault.evidence.batch import unseal
-from firstfault.store import reader as reading
+from firstfault.store import folder_reader
 from firstfault.store.logfile import scan
 from firstfault.store.reader import EvidenceReader, Query
 from firstfault.store.segments import Segments
@@ -41,7 +41,7 @@ def test_another_process_indexes_every_full_segment(tmp_path, monkeypatch):
     reader, opened = stored(tmp_path), []
     assert len(reader.unindexed()) > 2
     assert index_until_it_rests(reader, monkeypatch) == indexing.LOOK_EVERY_S
-    monkeypatch.setattr(reading, "scan", lambda *at: opened.append(at[0]) or scan(*at))
+    monkeypatch.setattr(folder_reader, "scan", lambda *at: opened.append(at[0]) or scan(*at))
     assert reader.page(Query(lane="bulk", text="XID 79")).events == unseal(RARE)
     assert len(opened) == 2  # that one, and the newest
 

@@ -93,7 +93,7 @@ def test_a_lone_coordinator_does_not_decide_the_slots_of_a_hole_again(tmp_path, 
     (tmp_path / "one.toml").write_text('[[coordinator]]\nname = "c0"\ndata = "data"\n')
     with_a_damaged_volume(tmp_path / "data", ledger)
     with pytest.raises(ValueError, match="damaged after its first 0 records"):
-        Server(load_config(tmp_path / "one.toml"), "c0", Machine(), print, print)
+        Server(load_config(tmp_path / "one.toml"), "c0", Machine(), *[print] * 3)
 
 
 @pytest.mark.parametrize("zeroed_bytes", [8, 60])
@@ -102,7 +102,7 @@ def test_a_lone_coordinator_does_not_take_a_log_with_no_start_for_a_new_one(
 ):
     async def start():
         return len(
-            Server(load_config(tmp_path / "one.toml"), "c0", Machine(), print, print)._core.entries
+            Server(load_config(tmp_path / "one.toml"), "c0", Machine(), *[print] * 3)._core.entries
         )
 
     (tmp_path / "one.toml").write_text('[[coordinator]]\nname = "c0"\ndata = "data"\n')
@@ -123,7 +123,7 @@ def test_a_lone_coordinator_does_not_take_a_log_with_no_start_for_a_new_one(
 def test_a_lone_coordinator_does_not_decide_the_slots_of_a_lost_end_again(tmp_path, ledger):
     async def start():
         return len(
-            Server(load_config(tmp_path / "one.toml"), "c0", Machine(), print, print)._core.entries
+            Server(load_config(tmp_path / "one.toml"), "c0", Machine(), *[print] * 3)._core.entries
         )
 
     (tmp_path / "one.toml").write_text('[[coordinator]]\nname = "c0"\ndata = "data"\n')

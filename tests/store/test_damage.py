@@ -71,16 +71,20 @@ def test_a_search_over_damage_is_confirmed_only_after_the_repair(
     segments = start(tmp_path, 4) if is_sealed else segments
     assert not was_read or (seqs(reader) and is_confirmed(segments, reader))
     spoil(tmp_path, harm)
-    assert (lost := {1, 2, 3}.difference(seqs(reader))) and not is_confirmed(segments, reader)
+    lost = {1, 2, 3}.difference(seqs(reader))
+    assert lost and not is_confirmed(segments, reader)
     segments, reader = start(tmp_path, *lost), EvidenceReader(tmp_path)
     assert sorted(seqs(reader)) == [1, 2, 3] + [4] * is_sealed and is_confirmed(segments, reader)
 
 
 @pytest.mark.parametrize("harm", HARMS)
 def test_neither_an_index_nor_a_search_for_copies_passes_over_damage(tmp_path, harm):
-    segments = start(tmp_path, 1, 2, 3)
+    path, reader = segment_path(start(tmp_path, 1, 2, 3).folder, 0), EvidenceReader(tmp_path)
+    segments = start(tmp_path, 4)
+    reader.counts()
     spoil(tmp_path, harm)
-    assert not read_wording(segment_path(segments.folder, 0))
+    reader.add_wording(path, read_wording(path))
+    assert not reader.page(Query(text="of no line")).events and not is_confirmed(segments, reader)
     with pytest.raises(LostEvidence):
         list(segments.with_hardware_of("h0"))
 

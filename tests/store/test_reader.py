@@ -7,8 +7,8 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from firstfault.evidence.batch import unseal
+from firstfault.store import folder_reader, wording
 from firstfault.store import reader as reading
-from firstfault.store import wording
 from firstfault.store.logfile import scan
 from firstfault.store.reader import BadCursor, EvidenceReader, Query
 from firstfault.store.segments import Segments
@@ -94,7 +94,7 @@ def test_a_search_for_text_opens_no_indexed_segment_that_lacks_it(tmp_path, lane
     reader.counts()
     for segment in reader.unindexed():
         reader.add_wording(segment, reading.read_wording(segment))
-    monkeypatch.setattr(reading, "scan", lambda *at: opened.append(at[0]) or scan(*at))
+    monkeypatch.setattr(folder_reader, "scan", lambda *at: opened.append(at[0]) or scan(*at))
     assert read_all(reader, Query(lane="bulk", text="xid 79 AT 0X3b"))[0] == unseal(rare)
     assert len(opened) == 2  # that one, and the newest
 
@@ -126,7 +126,7 @@ def test_counts_do_not_wait_for_a_first_count_that_is_long(tmp_path, lanes, monk
             go_on.wait()
         return scan(path, *rest)
 
-    monkeypatch.setattr(reading, "scan", slow_for_bulk)
+    monkeypatch.setattr(folder_reader, "scan", slow_for_bulk)
     first = threading.Thread(target=reader.counts, daemon=True)
     first.start()
     begun.wait()

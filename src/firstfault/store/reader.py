@@ -174,7 +174,7 @@ class EvidenceReader:
 
     def add_wording(self, segment: Path, found: bytes) -> None:
         if summary := self._summaries.get((segment.parent.name, int(segment.stem))):
-            summary.wording = found
+            summary.wording = found if size_of(segment) >= summary.offset else b""
 
     def end(self) -> str:
         places = {}
