@@ -1,13 +1,19 @@
 """Credentials change under running processes, and each way of mixing them is named."""
 
+import asyncio
 import shutil
 import time
 from functools import partial
 from itertools import pairwise
+from types import SimpleNamespace
 
 import pytest
 
 from firstfault.agent.shell.setup import Paths
+from firstfault.cli import doctor
+from firstfault.coordinator.api import client
+from firstfault.coordinator.api.tokens import read_tokens
+from firstfault.coordinator.api.transport import Answer
 from firstfault.rank.run_folder import CREDENTIALS
 from firstfault.wire import keyring, tls
 from firstfault.wire.credentials import rotate, write_credentials
@@ -66,7 +72,7 @@ def test_nothing_old_is_left_after_the_last_step(stages):
 
 @pytest.mark.parametrize(
     ("taken", "step", "advice"),
-    [(0, "issue", "trust"), (1, "drop", "issue"), (2, "trust", "drop")],
+    [(0, "issue", "trust"), (0, "drop", "trust"), (1, "drop", "issue"), (2, "trust", "drop")],
 )
 def test_a_step_out_of_order_is_refused(stages, taken, step, advice):
     with pytest.raises(tls.CredentialsError, match=f"run `--rotate {advice}` first"):
@@ -151,3 +157,47 @@ def test_init_makes_no_authority_beside_certificates_of_another(tmp_path):
         shutil.copy(other / name, folder)
     with pytest.raises(tls.CredentialsError, match=r"h0\.pem is from an authority"):
         init()
+
+
+def test_a_repeated_drop_says_that_it_dropped_nothing(stages):
+    assert [rotate(stages[2], "drop") for _ in range(2)] == [True, False]
+
+
+@in_loop
+async def test_a_listener_that_nobody_calls_drops_the_old_authority(stages):
+    files = (await Echo().start(stages[2])).network.keyring._files
+    rotate(stages[2], "drop")
+    await until(lambda: files.value.trust == read_trust(stages[3], C0))
+
+
+@in_loop
+async def test_a_host_whose_certificate_was_dropped_is_told_so_by_its_link_and_by_doctor(
+    stages, monkeypatch
+):
+    monkeypatch.setattr(doctor, "HANDSHAKE_S", 60)
+    server = await Echo().start(stages[3])
+    table = SimpleNamespace(name="c0", urgent_address=lambda host: server.address)
+    checks = [await asyncio.to_thread(doctor._greet, each, H0, table) for each in stages[1:3]]
+    assert [each.level for each in checks] == ["FAIL", "ok"] and tls.TURNED_AWAY in checks[0].text
+    link, _ = server.link(H0, stages[1])
+    await until(lambda: link.trouble == tls.TURNED_AWAY)
+    link.close()
+
+
+def test_a_client_that_lasts_follows_the_authority_and_its_token(tmp_path, monkeypatch):
+    def exchange(endpoint, trust, target, headers, timeout_s):
+        used.append((trust.get_ca_certs(), headers["Authorization"]))
+        return Answer(endpoint, 200, b"")
+
+    def connect():
+        return client.Client(["127.0.0.1"], folder, read_tokens(folder)["reader"])
+
+    monkeypatch.setattr(client, "exchange", exchange)
+    folder, used = issue(tmp_path / "credentials"), []
+    (lasting := connect()).check_health()
+    shutil.rmtree(folder)
+    lasting.check_health()
+    issue(folder)
+    lasting.check_health()
+    connect().check_health()
+    assert used[0] == used[1] != used[2] == used[3]

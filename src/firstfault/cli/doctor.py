@@ -8,6 +8,7 @@ import shutil
 import socket
 import ssl
 from collections.abc import Iterator
+from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal
@@ -92,10 +93,10 @@ def _checks(path: Path, offline: bool) -> Iterator[Check]:
         yield from _as_host(config)
     if offline:
         return
-    if config.credentials and hosts and not _has_a_token(config.credentials):
+    if config.credentials and hosts:
         me_as_host = Peer("host", hosts[0])
         yield from (_greet(config.credentials, me_as_host, each) for each in config.coordinators)
-    else:
+    if not (config.credentials and hosts) or _has_a_token(config.credentials):
         yield from _cluster(path, config)
 
 
@@ -184,7 +185,7 @@ def _has_a_token(folder: Path) -> bool:
 
 
 def _greet(folder: Path, me: Peer, table: CoordinatorTable) -> Check:
-    """A host has no token for the API. It goes as far as its agent's handshake, and no further."""
+    """Connects as this host's agent does. It waits to be greeted, and says nothing itself."""
     address = table.urgent_address(me.name)
     try:
         context = tls.client_context(folder, me)
@@ -193,13 +194,18 @@ def _greet(folder: Path, me: Peer, table: CoordinatorTable) -> Check:
             context.wrap_socket(plain) as secured,
         ):
             found = tls.peer_of(secured.getpeercert())
+            is_accepted = False
+            with suppress(ssl.SSLError, ConnectionError):
+                is_accepted = bool(secured.recv(1))
     except ssl.SSLCertVerificationError as error:
         return Check("FAIL", table.name, f"{address}: {tls.why_untrusted(error)}")
     except (OSError, ValueError) as error:
         return Check("FAIL", table.name, f"{address}: {error}")
     if found != Peer("coordinator", table.name):
         return Check("FAIL", table.name, f"its address is answered by {found}")
-    return Check("ok", table.name, "this host reaches it, and trusts its certificate")
+    if not is_accepted:
+        return Check("FAIL", table.name, f"{address}: {tls.TURNED_AWAY}")
+    return Check("ok", table.name, "this host reaches it, and each trusts the other's certificate")
 
 
 def _file_against_ledger(config: Config, status: Status) -> Iterator[Check]:

@@ -29,6 +29,10 @@ _AFTER_STEP = {
     "issue": f"Copy each machine's certificate, and probe.key. {_THEN} `--rotate drop`.",
     "drop": "Copy ca.pem and probe.key once more. The old certificates are then refused.",
 }
+_DROPPED_ALREADY = (
+    "The last change was finished already, so no file has changed. Copy ca.pem and probe.key to any"
+    " machine that lacks them. To have the present certificates refused, run `--rotate trust`."
+)
 
 
 @click.command(context_settings={"show_default": True})
@@ -99,9 +103,9 @@ def init(out: Path, add_hosts: tuple[str, ...], rotate: Any, **options: Any) -> 
                 raise Failure(
                     f"{path} exists, and is left as it is: edit it, or choose another --out"
                 )
-            _certify(load_config(path), more_hosts, rotate)
+            is_taken = _certify(load_config(path), more_hosts, rotate)
             done = f"Every host and coordinator of {path} has its credentials."
-            click.echo(_AFTER_STEP.get(rotate, done))
+            click.echo(_AFTER_STEP.get(rotate, done) if is_taken else _DROPPED_ALREADY)
             return
         if rotate:
             raise Failure(f"there is no {path}, so there are no credentials to change")
@@ -167,7 +171,8 @@ def _members(coordinators: tuple[str, ...], port: int) -> list[dict[str, Any]]:
     return members
 
 
-def _certify(config: Config, more_hosts: list[str], step: Any = None) -> None:
+def _certify(config: Config, more_hosts: list[str], step: Any = None) -> bool:
+    """Returns False if the step had nothing to do."""
     from firstfault.wire.credentials import rotate, write_credentials
 
     if config.credentials is None:
@@ -175,8 +180,7 @@ def _certify(config: Config, more_hosts: list[str], step: Any = None) -> None:
     hosts = [*config.job.hosts, *config.job.spares, *more_hosts] if config.job else more_hosts
     addresses = {table.name: table.host for table in config.coordinators}
     write_credentials(config.credentials, addresses, hosts)
-    if step:
-        rotate(config.credentials, step)
+    return not step or rotate(config.credentials, step)
 
 
 def _say_what_is_next(path: Path, config: Config) -> None:

@@ -28,6 +28,7 @@ BACKDATED_BY = timedelta(days=1)  # hosts' clocks disagree
 _PEM = serialization.Encoding.PEM
 _Key = ec.EllipticCurvePrivateKey
 _KEY, _NEXT_KEY = "ca.key", "ca.next.key"
+_LATER = "later authority"  # as one that a change has made is named
 
 Step = Literal["trust", "issue", "drop"]
 
@@ -58,10 +59,10 @@ def write_credentials(folder: Path, coordinators: Mapping[str, str], hosts: Iter
             _write(path, _issue(peer, address, authority, authority_key), sync=False)
 
 
-def rotate(folder: Path, step: Step) -> None:
+def rotate(folder: Path, step: Step) -> bool:
     """Takes one step toward a new authority and probe key. Each may be repeated. Raises ValueError.
 
-    The new ones come last in their files.
+    The new ones come last in their files. Returns False for a `drop` with nothing to drop.
     """
     trusted, keys = read_certificates(tls.authority_path(folder)), tls.probe_keys(folder)
     authority, key = _signer(folder, _KEY)
@@ -72,7 +73,7 @@ def rotate(folder: Path, step: Step) -> None:
         if len(keys) == 1:
             _write_probe_keys(folder, [*keys, secrets.token_bytes(tls.PROBE_KEY_BYTES)])
         if not (next_path.exists() and len(trusted) > 1):
-            new, new_key = _new_authority()
+            new, new_key = _new_authority(_LATER)
             _write(next_path, _key_bytes(new_key))
             _write_authorities(folder, [*trusted, new])
     elif step == "issue":
@@ -98,8 +99,13 @@ def rotate(folder: Path, step: Step) -> None:
                 "certificates of the old authority are in use: run `--rotate issue` first, and"
                 " copy its files to every machine"
             )
+        if len(trusted) == 1 and _LATER not in authority.subject.rfc4514_string():
+            raise tls.CredentialsError(
+                "no change is under way, so there is nothing to drop: run `--rotate trust` first"
+            )
         _write_probe_keys(folder, keys[-1:])
         _write_authorities(folder, [authority])
+    return step != "drop" or len(trusted) > 1
 
 
 def _issued(
@@ -148,9 +154,9 @@ def _authority(folder: Path) -> tuple[x509.Certificate, _Key]:
     return certificate, key
 
 
-def _new_authority() -> tuple[x509.Certificate, _Key]:
+def _new_authority(role: str = "authority") -> tuple[x509.Certificate, _Key]:
     key = ec.generate_private_key(ec.SECP256R1())
-    name = _subject("authority", secrets.token_hex(8))
+    name = _subject(role, secrets.token_hex(8))
     signs_only = x509.KeyUsage(False, False, False, False, False, True, True, False, False)
     certificate = (
         _builder(name, name, key)

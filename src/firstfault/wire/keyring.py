@@ -1,10 +1,10 @@
 """A process's credentials, which follow their files, so that they can change while a job trains.
 
 Files are read again on a thread, since they may be on a file system that hangs. Unusable ones
-change nothing, and are reported. A connection that is open stays open.
+change nothing, and are reported. A connection that is open stays open, so a listener's files are
+read whether or not anyone calls.
 """
 
-import asyncio
 import hashlib
 import os
 import re
@@ -15,8 +15,9 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import cache, cached_property, partial
 from pathlib import Path
-from queue import SimpleQueue
-from typing import Generic, TypeVar
+from queue import Empty, SimpleQueue
+from typing import Any, Generic, TypeVar
+from weakref import WeakKeyDictionary
 
 import structlog
 from cryptography import x509
@@ -24,6 +25,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
 from msgspec.structs import replace
 
+from firstfault.tasks import start_thread
 from firstfault.wire import tls
 from firstfault.wire.peers import Peer
 from firstfault.wire.trust import SAFE_STEPS, Trust
@@ -41,17 +43,43 @@ T = TypeVar("T")
 _log = structlog.get_logger()
 
 
-@cache
-def _reader(pid: int) -> SimpleQueue[Callable[[], None]]:
+class _Reader:
     """One thread for each process, since starting one makes a busy event loop wait."""
-    looks = SimpleQueue[Callable[[], None]]()
 
-    def work() -> None:
+    def __init__(self) -> None:
+        self._calls = SimpleQueue[Callable[[], None]]()
+        self._gaps_s: WeakKeyDictionary[_Followed[Any], float] = WeakKeyDictionary()
+        self._is_started = threading.Lock()
+
+    def run(self, call: Callable[[], None]) -> None:
+        self._calls.put(call)
+        self.start()
+
+    def start(self) -> None:
+        if self._is_started.acquire(blocking=False):
+            try:
+                start_thread("firstfault-keys", self._work)
+            except OSError:  # the next look tries again
+                self._is_started.release()
+
+    def watch(self, files: "_Followed[Any]", gap_s: float) -> None:
+        self.run(partial(self._gaps_s.update, {files: gap_s}))
+
+    def _work(self) -> None:
         while True:
-            looks.get()()
+            with suppress(Empty):
+                self._calls.get(timeout=self._look_at_the_watched())()
 
-    threading.Thread(target=work, name="firstfault-keys", daemon=True).start()
-    return looks
+    def _look_at_the_watched(self) -> float | None:
+        """Returns how soon to do so again."""
+        for files, gap_s in self._gaps_s.items():
+            files.look(gap_s)
+        return min(self._gaps_s.values(), default=None)
+
+
+@cache
+def _reader(pid: int) -> _Reader:
+    return _Reader()
 
 
 class _Followed(Generic[T]):
@@ -67,14 +95,16 @@ class _Followed(Generic[T]):
         """Returns at once. `value` changes a moment later, if the files have."""
         if time.monotonic() - self._looked_at_s >= gap_s:
             self._looked_at_s = float("inf")
-            _reader(os.getpid()).put(self._look)
+            _reader(os.getpid()).run(self._look)
+        elif self._looked_at_s == float("inf"):
+            _reader(os.getpid()).start()
 
     def _look(self) -> None:
         try:
             if (contents := self._read()) != self._contents or self.fault:
                 self._contents, self.value, self.fault = contents, self._load(), ""
                 _log.info("the credentials have changed", folder=str(self._paths[0].parent))
-        except tls.CredentialsError as error:
+        except Exception as error:  # whatever the files hold, the only reading thread goes on
             if self.fault != str(error):
                 _log.warning("keeping the earlier credentials", error=str(error))
             self.fault = str(error)
@@ -160,13 +190,10 @@ class Keyring:
     def keep_current(self, context: ssl.SSLContext) -> ssl.SSLContext:
         """Has a listener's context use the latest files. What it asks of callers stays."""
         self._serves, context.sni_callback = True, self._on_handshake
+        # The API's callers do not try again, and ranks are too many to look as often.
+        gap_s = HURRIED_GAP_S if self._me.role == "coordinator" else LOOK_GAP_S
+        _reader(os.getpid()).watch(self._files, gap_s)
         return context
-
-    async def follow(self) -> None:
-        """For a listener whose callers do not try again."""
-        while True:
-            await asyncio.sleep(2 * HURRIED_GAP_S)
-            self._files.look(HURRIED_GAP_S)
 
     def _on_handshake(
         self, session: ssl.SSLSocket | ssl.SSLObject, name: str | None, _: object

@@ -38,6 +38,7 @@ _JITTER = random.SystemRandom()  # in a rank, the module's own generator is the 
 FIRST_RETRY_S = 0.05
 LONGEST_RETRY_S = 2.0
 COMPLAINT_GAP_S = 1.0
+_UNGREETED = "it has not greeted us"
 
 _log = structlog.get_logger()
 
@@ -197,6 +198,7 @@ class PeerLink:
         self._backlog_room = backlog_bytes
         self._retry_s = FIRST_RETRY_S
         self._told: Trust | None = None
+        self._ungreeted = 0  # connections in a row
         self._loop = asyncio.get_running_loop()
         self._wake = asyncio.Event()
         self._task = tasks.keep_running(f"the link to {peer}", self._stay_connected, self._failed)
@@ -285,7 +287,8 @@ class PeerLink:
 
     def made(self, connection: Connection) -> None:
         self._connection = connection
-        self.trouble = "it has not greeted us"
+        self.trouble = _UNGREETED
+        self._ungreeted += 1
 
     def admit(self, peer: Peer) -> Allowed:
         if peer != self.peer:
@@ -294,6 +297,7 @@ class PeerLink:
 
     def opened(self, connection: Connection) -> None:
         self.trouble, self._retry_s, self._told = "", FIRST_RETRY_S, None
+        self._ungreeted = 0
         if self._backlog:
             waiting, self._backlog = b"".join(self._backlog), []
             self._backlog_room += len(waiting)
@@ -313,6 +317,9 @@ class PeerLink:
             return
         self._connection = None
         self.trouble = self.trouble or "the connection was closed"
+        # Once, it may have been the peer's death.
+        if self._network.keyring and self.trouble == _UNGREETED and self._ungreeted > 1:
+            self.refused(connection, tls.TURNED_AWAY)
         self._wake.set()
         if connection.peer == self.peer and self.on_close:
             self.on_close()

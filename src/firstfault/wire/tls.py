@@ -8,6 +8,11 @@ from typing import Any, cast, get_args
 from firstfault.wire.peers import Peer, PeerRole
 
 PROBE_KEY_BYTES = 32
+# Under TLS 1.3 a caller's handshake ends before the other side has judged its certificate.
+TURNED_AWAY = (
+    "it hung up on this machine's certificate. Its ca.pem may lack that authority, as when this"
+    " machine has missed a change of credentials"
+)
 _SCHEME = "firstfault://"
 _UNKNOWN_AUTHORITY = (2, 19, 20, 21)  # OpenSSL's X509_V_ERR codes for an issuer that is not found
 

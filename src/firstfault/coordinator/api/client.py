@@ -23,6 +23,7 @@ from msgspec.structs import replace
 
 from firstfault import records
 from firstfault.coordinator.api.errors import Rejected, Unreachable
+from firstfault.coordinator.api.tokens import read_tokens
 from firstfault.coordinator.api.transport import Answer, exchange
 from firstfault.job import hostlist
 from firstfault.report import models
@@ -47,12 +48,24 @@ class Client:
     ) -> None:
         self.endpoints = [_address(endpoint, credentials is not None) for endpoint in endpoints]
         self.stale = False
+        if not (token.isascii() and token.isprintable()):
+            raise ValueError("the token has characters that no token has")
+        self._credentials, self._token = credentials, token
         self._trust = _trust(credentials) if credentials else None
-        self._headers = {"Content-Type": "application/json"}
-        if token:
-            if not (token.isascii() and token.isprintable()):
-                raise ValueError("the token has characters that no token has")
-            self._headers["Authorization"] = f"Bearer {token}"
+        tokens = read_tokens(credentials) if credentials else {}
+        self._role = next((role for role in tokens if tokens[role] == token), "")
+
+    @property
+    def _headers(self) -> dict[str, str]:
+        bearer = {"Authorization": f"Bearer {self._token}"} if self._token else {}
+        return {"Content-Type": "application/json"} | bearer
+
+    def _follow_credentials(self) -> None:
+        """They may change while a command lasts. Unusable files change nothing."""
+        if self._credentials:
+            with suppress(ValueError):
+                self._trust = _trust(self._credentials)
+                self._token = read_tokens(self._credentials).get(self._role, self._token)
 
     def status(self) -> models.Status:
         return self._get("/v1/status", models.Status)
@@ -153,6 +166,7 @@ class Client:
             raise Rejected(f"{self.endpoints[0]} is not a firstfault API ({error})") from error
 
     def _read(self, path: str, params: Mapping[str, Any], wait_s: float = 0.0) -> bytes:
+        self._follow_credentials()
         answers = []
         for answer in self._race(f"{path}?{urlencode(params)}", self.endpoints, wait_s):
             answers.append(answer)
@@ -223,10 +237,16 @@ def _address(endpoint: str, secure: bool) -> Address:
 
 
 def _trust(credentials: Path) -> ssl.SSLContext:
+    path = authority_path(credentials)
     try:
-        return ssl.create_default_context(cafile=authority_path(credentials))
+        return _trusting(path, path.read_bytes())
     except OSError as error:
-        raise ValueError(f"cannot use {authority_path(credentials)}: {error}") from error
+        raise ValueError(f"cannot use {path}: {error}") from error
+
+
+@lru_cache(maxsize=1)
+def _trusting(authorities: Path, contents: bytes) -> ssl.SSLContext:
+    return ssl.create_default_context(cafile=authorities)
 
 
 def _body(answer: Answer) -> bytes:

@@ -62,11 +62,9 @@ async def serve(config: Config, name: str, local: LocalClient) -> None:
     )
     server = _Server(settings)
     settings.load()
+    if config.credentials and settings.ssl:
+        Keyring(config.credentials, Peer("coordinator", name)).keep_current(settings.ssl)
     async with asyncio.TaskGroup() as tasks:
-        if config.credentials and settings.ssl:
-            keyring = Keyring(config.credentials, Peer("coordinator", name))
-            keyring.keep_current(settings.ssl)
-            tasks.create_task(keyring.follow())
         tasks.create_task(service.follow())
         tasks.create_task(service.keep_up())
         tasks.create_task(follow_up(service))

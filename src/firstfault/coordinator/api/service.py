@@ -16,7 +16,7 @@ from typing import Any
 
 from msgspec.structs import asdict, replace
 
-from firstfault import records
+from firstfault import records, tasks
 from firstfault.attribution import bundle
 from firstfault.config.cluster import CoordinatorTable
 from firstfault.config.job import JobFile
@@ -124,12 +124,12 @@ class Service:
         """Returns once the state holds all that any client has been told. Raises NoQuorum."""
         await self._reach(await self.local.barrier(REQUEST_TIMEOUT_S))
 
-    async def look(self) -> bool:
+    async def look(self, patience_s: float = READ_PATIENCE_S) -> bool:
         """Brings the reports up to what this coordinator knows, or returns False if it is slow."""
         if time.monotonic() - self.reports.seen_at_s < LIVE_FOR_S:
             return True
         looking = self._shared_look()
-        await asyncio.wait([looking], timeout=READ_PATIENCE_S if self.reports.live else None)
+        await asyncio.wait([looking], timeout=patience_s if self.reports.live else None)
         if self.reports.live is None:
             raise NoQuorum("This coordinator's deciding process does not answer.")
         self.reports.doubt_if_old(time.monotonic())
@@ -137,7 +137,7 @@ class Service:
 
     def _shared_look(self) -> asyncio.Task[bool]:
         if self._looking is None or self._looking.done():
-            self._looking = asyncio.create_task(self._look())
+            self._looking = tasks.start(self._look())
         return self._looking
 
     async def _look(self) -> bool:
@@ -149,16 +149,16 @@ class Service:
         self.reports.see(seen, time.monotonic())
         return True
 
-    async def confirm(self) -> bool:
+    async def confirm(self, patience_s: float = READ_PATIENCE_S) -> bool:
         """Looks, and returns whether the reports hold all that any client has been told.
 
         The live view and the quorum are then as of the same slot as the ledger's state.
         """
         began_s = time.monotonic()
-        if await self.look() and self.reports.quorum and self.reports.quorum.has_quorum:
+        if await self.look(patience_s) and self.reports.quorum and self.reports.quorum.has_quorum:
             with suppress(NoQuorum, TimeoutError):
-                async with asyncio.timeout(READ_PATIENCE_S - (time.monotonic() - began_s)):
-                    await self._reach(await self.local.barrier(READ_PATIENCE_S))
+                async with asyncio.timeout(patience_s - (time.monotonic() - began_s)):
+                    await self._reach(await self.local.barrier(patience_s))
                     while self.reports.live and self.reports.live.slot < self.state.slot:
                         if not await asyncio.shield(self._shared_look()):
                             return False
@@ -317,7 +317,7 @@ def _request(verb: str, action: Action, state: JobState, in_file: Job | None) ->
         restore = None if action.fresh else state.checkpoint
         return records.Begin(job, restore, fresh=action.fresh, command=action.command)
     requests: dict[str, records.Request] = {
-        "stop": records.StopJob(action.now),
+        "stop": records.StopJob(action.now, action.failure),
         "pause": records.Pause(action.reason),
         "resume": records.Resume(),
         "evict": records.Evict(hosts, action.reason),

@@ -20,7 +20,7 @@ def read_tokens(credentials: Path) -> dict[str, str]:
     """Role -> token, weakest first. A role whose file is empty or unreadable is left out."""
     tokens = {}
     for role in ROLES:
-        with suppress(OSError):
+        with suppress(OSError, UnicodeError):
             tokens[role] = (credentials / "tokens" / f"{role}.token").read_text("utf-8-sig").strip()
     return {role: token for role, token in tokens.items() if token}
 
