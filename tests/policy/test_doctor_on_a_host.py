@@ -10,6 +10,7 @@ from click.testing import CliRunner
 from firstfault.cli.main import main
 from firstfault.config.cluster import load_config
 from firstfault.wire import tls
+from firstfault.wire.frames import VERSION, Hello, frame
 from firstfault.wire.peers import Peer
 
 CONFIG = 'credentials = "credentials"\n[[coordinator]]\nname = "c0"\nhost = "127.0.0.1"\n'
@@ -17,8 +18,8 @@ CONFIG = 'credentials = "credentials"\n[[coordinator]]\nname = "c0"\nhost = "127
 
 def answer_as(name, listener, folder):
     context = tls.server_context(folder, Peer("coordinator", name))
-    with suppress(OSError), listener.accept()[0] as plain:
-        context.wrap_socket(plain, server_side=True).close()
+    with suppress(OSError), context.wrap_socket(listener.accept()[0], server_side=True) as secured:
+        secured.sendall(frame(Hello(VERSION, "coordinator", name)))
 
 
 def test_it_checks_the_handshake_that_its_agent_will_make(tmp_path, monkeypatch):
