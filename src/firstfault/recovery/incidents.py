@@ -237,6 +237,9 @@ class Incidents:
             if number not in new and not verdict.hosts and _awaits_verdict_on_a_death(case):
                 waits[number] = "a rank has died, and its own verdict may need less"
                 continue
+            if holds.awaits_an_exit(number, verdict, supply, now_s):
+                waits[number] = "a rank that has raised is still exiting"
+                continue
             if holds.may_spread(number, verdict, supply, now_s):
                 waits[number] = "the other replicas may yet meet the same error"
                 continue
