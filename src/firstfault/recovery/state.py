@@ -195,7 +195,7 @@ class JobState(Identity):
     def apply(self, entry: Entry) -> None:
         if entry.request_id:
             self.requests[entry.request_id] = self.slot
-        self._count(entry.wall_ns)
+        self._count(entry.wall_ns, entry.opens_incarnation)
         record, view = upgraded(entry, self), self.view
         self.hosts.apply(record, entry, self.slot)
         match record:
