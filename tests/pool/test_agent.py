@@ -115,3 +115,11 @@ def test_a_fatal_line_that_its_agent_finds_after_a_release_gets_a_holder_tested(
         site._decider.on_batch(seal([event]), site._now())
     site.wait(10)
     assert site.outcomes("h1") == ["passed"] * len(backlog)
+
+
+def test_a_noted_record_is_told_again_with_the_first_orders():
+    before = Driver.training()
+    before.do("on_lines", [XID_79.replace("3b:00", "9d:00")])
+    after = Driver(at_s=200.0, memory=replace(before.memory, started=()))
+    after.do("on_message", "c0", orders(2, running=False))
+    assert [each.noted.kind for each in after.snapshots()] == ["gpu_off_bus"]
