@@ -23,7 +23,7 @@ import re
 from collections import deque
 from math import inf
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from firstfault.agent.core.contract import Gauge, Inventory, Memory, Record
 from firstfault.agent.core.exits import Ending
@@ -45,6 +45,7 @@ MAX_NOTED_CHARS = 500  # it goes into every report
 
 _GAUGE = re.compile(r"\b(DCGM_FI_\w+)\{(.*)\} (\d+)")
 _SERIES = re.compile(r'\b(?:gpu|pci_bus_id|err_code)="[^"]*"')
+_LAST_XID = "DCGM_FI_DEV_XID_ERRORS"  # its `err_code` only repeats its value
 _KILLS_NO_RANK = (DRAIN_ADVISED, ADAPTER_FAULT, "drive_failed")
 _OF_EVERY_SLICE = ("gpu_off_bus", "gsp_")  # a GPU has one link to its host, and one firmware
 
@@ -86,7 +87,7 @@ class Hardware:
     def follow_gauge(self, line: str) -> None:
         """For a monitor's line with no fault. Once a gauge is reset, it can show a new one."""
         if self._gauges and (shown := _gauge(line)) and not int(shown.value):
-            for each in [g for g in self._gauges if replace(g, value=shown.value) == shown]:
+            for each in [g for g in self._gauges if _series(g) == _series(shown)]:
                 self._gauges.remove(each)
                 self.changed = True
 
@@ -201,6 +202,12 @@ def _weight(kind: str) -> int:
 def _gauge(line: str) -> Gauge | None:
     found = _GAUGE.search(line[:MAX_LINE_CHARS])
     return Gauge(found[1], ",".join(_SERIES.findall(found[2])), found[3]) if found else None
+
+
+def _series(gauge: Gauge) -> tuple[str, str]:
+    name, labels, _ = astuple(gauge)
+    kept = (each for each in labels.split(",") if name != _LAST_XID or "err_code=" not in each)
+    return name, ",".join(kept)
 
 
 def _pci_slot(address: str) -> str:

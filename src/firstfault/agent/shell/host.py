@@ -207,6 +207,8 @@ class HostAgent:
         later(self._tests.stop)
         later(self._disarm)
         memory = self._without_the_unstarted(self._spool.memory() or recall(self._paths.run))
+        if (marks := self._spool.bookmarks) and marks.boot != boot_id():
+            memory = replace(memory, ports_down_at_s={}, contained=None)  # timed by another uptime
         found = self._adopt(memory)
         self._core = self._new_core(memory, found)
         self._follow_host_logs()
@@ -269,7 +271,6 @@ class HostAgent:
         """The ranks that have left a trace since the boot, and whether each was adopted."""
         marks = self._spool.bookmarks
         if marks and marks.boot != boot_id():
-            memory.ports_down_at_s.clear()
             return {}
         if marks:
             self._cursors = marks.cursors
@@ -437,6 +438,7 @@ class HostAgent:
             self.apply(self._core.flush)
             self._spool.add(Bookmarks(boot_id(), now_s, *where))
             self._rank_processes.trim_logs()
+        self._spool.catch_up()
         self._keep_run_folder()
         self._names.keep()
         self._rank_processes.catch_up()

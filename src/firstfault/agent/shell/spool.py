@@ -2,11 +2,13 @@
 
 Batches and cursors share one log, so a cursor is never ahead of the lines spooled. The log is
 not synced: it outlives the agent, and an event is promised only once it is acknowledged. A
-failing disk is logged and costs only that copy; the agent goes on reporting from memory.
+failing disk is logged and costs only that copy; the agent goes on reporting from memory, and
+writes all of it once the disk works again.
 """
 
 import fcntl
 import os
+import shutil
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -80,7 +82,8 @@ class Spool:
             os.close(self._lock)
             raise StateError(f"another agent is using {folder}") from None
         self._file = LogFile(self._path, "spool")
-        self._failing = False
+        self._failing = self._is_behind = False
+        self._unwritten: Memory | None = None
         self._waiting_bytes = 0
         self.waiting: dict[_Done, Batch] = {}
         self.bookmarks: Bookmarks | None = None
@@ -91,6 +94,7 @@ class Spool:
         return read_memory(self._folder)
 
     def remember(self, memory: Memory, sync: bool) -> None:
+        self._unwritten = memory
         with self._best_effort():
             try:
                 replace_file(self._folder / "memory", _encode(memory), sync)
@@ -101,6 +105,17 @@ class Spool:
             if sync:
                 (self._folder / "memory.synced").unlink(missing_ok=True)
                 (self._folder / "memory.synced").hardlink_to(self._folder / "memory")
+            self._unwritten = None
+
+    def catch_up(self) -> None:
+        """Writes what an earlier error has kept from the disk."""
+        if self._unwritten:
+            self.remember(self._unwritten, sync=True)
+        if self._is_behind:
+            with self._best_effort():
+                if shutil.disk_usage(self._folder).free > self._waiting_bytes:
+                    self._compact()
+                    self._is_behind = False
 
     def add(self, record: Batch | Bookmarks) -> None:
         self._write(record)
@@ -123,8 +138,10 @@ class Spool:
 
     def _write(self, record: Batch | _Done | Bookmarks) -> None:
         self._apply(record)
+        was_behind, self._is_behind = self._is_behind, True
         with self._best_effort():
             self._file.append([_encode(record)], sync=False)
+            self._is_behind = was_behind
             if self._file.size_bytes > 2 * self._waiting_bytes + MAX_DEAD_BYTES:
                 self._compact()
 

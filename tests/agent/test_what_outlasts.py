@@ -1,0 +1,62 @@
+"""What an agent keeps of a fault, and what it lets go, over a reset, a reboot or a full disk."""
+
+import errno
+import time
+
+import pytest
+import uvloop
+
+from firstfault.agent.core.contract import Memory
+from firstfault.agent.shell import spool as spool_module
+from firstfault.agent.shell.follow import Cursor
+from firstfault.agent.shell.spool import Bookmarks, Spool
+from firstfault.effects import Now
+from firstfault.store.logfile import LogFile
+from tests.agent.driver import Driver, orders
+from tests.agent.test_host import cluster_in
+
+
+def test_a_gauge_whose_label_repeats_its_value_shows_a_second_fault_after_a_reset():
+    gauge = 'DCGM_FI_DEV_XID_ERRORS{{gpu="2",Hostname="s0",err_code="{0}"}} {0}'.format
+    driver = Driver(host="s0")
+    driver.do("on_message", "c0", orders())
+    driver.do("on_lines", [gauge(48)], monitor=True)
+    driver.do("on_message", "c0", orders(2, released={"s0": 2}))
+    driver.do("on_lines", [gauge(48), gauge(0)], monitor=True)
+    assert len(driver.faults()) == 1
+    driver.do("on_lines", [gauge(48)], monitor=True)
+    assert len(driver.faults()) == 2
+
+
+def test_what_a_full_disk_refused_is_written_once_it_has_room(tmp_path, monkeypatch):
+    def refuse(*_, **__):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    spool, marks = Spool(tmp_path), Bookmarks("boot", 1.0, {"kern.log": Cursor(7, 99)})
+    with monkeypatch.context() as full:
+        full.setattr(LogFile, "append", refuse)
+        full.setattr(spool_module, "replace_file", refuse)
+        spool.add(marks)
+        spool.remember(Memory(slot=5), sync=False)
+        spool.catch_up()
+    spool.catch_up()
+    spool.close()
+    successor = Spool(tmp_path)
+    assert (successor.bookmarks, successor.memory().slot) == (marks, 5)
+
+
+@pytest.mark.parametrize("rebooted", [True, False])
+def test_a_contained_error_explains_nothing_after_a_reboot(tmp_path, monkeypatch, rebooted):
+    async def scenario():
+        async with cluster_in(tmp_path) as cluster:
+            agent = await cluster.start("s0")
+            a_week_on = Now(time.monotonic() + 7 * 86400, time.time_ns())
+            line = "NVRM: Xid (PCI:0000:3b:00): 94, Contained: SM (0x1). RST: No, D-RST: No"
+            agent.apply(lambda _: agent._core.on_lines([line], a_week_on, None, None))
+            agent.close()
+            if rebooted:
+                monkeypatch.setattr("firstfault.agent.shell.host.boot_id", lambda: "the next")
+            successor = await cluster.start("s0")
+            assert (successor._core._hardware.suspect(time.monotonic()) is None) == rebooted
+
+    uvloop.run(scenario())
