@@ -150,3 +150,11 @@ def test_a_node_learns_the_outcome_after_node_0_and_its_coordinator_have_gone(
     assert asyncio.run(Session([], gone, console, terms).run()) == status
     console.close()
     assert reason in capsys.readouterr().err
+
+
+def test_an_empty_page_from_a_coordinator_that_is_behind_is_not_the_ledgers_end():
+    ledger = Ledger([], [BEGIN, FINISHED], [], [BEGIN, FAILED])
+    ledger.status = lambda: replace(TRAINING, slot=2)
+    console = Console(frozenset())
+    assert asyncio.run(Session([], ledger, console, Terms(lasting=True, shutdown_s=0)).run()) == 1
+    console.close()

@@ -215,7 +215,10 @@ class Session:
             return False
         try:
             wait_s = POLL_S if self._caught_up else 0.0
-            self._tell(await asyncio.to_thread(self._client.entries, self._state.slot, wait_s))
+            entries = await asyncio.to_thread(self._client.entries, self._state.slot, wait_s)
+            self._tell(entries)
+            if not (entries or self._caught_up):
+                await self._confirm_the_end()
             period_s = len(self._state.job.hosts) / STATUS_READS_PER_S
             if not self._terms.lasting or time.monotonic() - self._status_at_s >= period_s:
                 self._status_at_s = time.monotonic()
@@ -245,10 +248,15 @@ class Session:
             self._took_part |= self._caught_up and self._state.running
             if self._took_part:
                 self._console.record(entry)
-        if not (entries or self._caught_up or self._client.stale):
-            self._caught_up, self._took_part = True, self._state.running
-            if self._state.ended:
-                self._console.say("the last job has ended; waiting for `firstfault start`")
+
+    async def _confirm_the_end(self) -> None:
+        """An empty page may come from a coordinator that is behind, so a majority must agree."""
+        status = await asyncio.to_thread(self._client.status)
+        if self._client.stale or status.slot > self._state.slot:
+            return await asyncio.sleep(POLL_S)
+        self._caught_up, self._took_part = True, self._state.running
+        if self._state.ended:
+            self._console.say("the last job has ended; waiting for `firstfault start`")
 
     def _take_in(self, status: Status) -> None:
         if status.slot != self._state.slot:
