@@ -1,0 +1,28 @@
+# Making CI steady
+
+## The problem
+
+CI failed three times in a row on code that had just passed elsewhere, each time in another test of real processes.
+
+| Failure | Cause |
+|---|---|
+| A verdict gave step 6 for step 5 | The product kept only a rank's last three lost comparisons |
+| Two short scenarios missed their limits | Each worker that got one scenario started all 33, four at a time on three cores |
+| NCCL's group did not form in 8 s | [The product waited for a name server](bugs/training/a-group-waited-for-name-servers.md). Everyone who read the log had blamed load |
+
+## Options
+
+| Option | Result |
+|---|---|
+| Give scenarios 30 s of overtime, and slow tests longer limits | Tried in the refused work, and left out. It changes what the tests promise, and CI failed again with it |
+| Fix Hypothesis's seed | Left out. What it draws and finds is a real failure |
+| Run each scenario once, alone in its lane | Chosen |
+| Run the stages in turn, after every install | Chosen. The oldest PyTorch had run beside 32 busy workers, for as long as `pip` happened to leave it |
+| Mark the tests that read a real clock | Turned round. A new test would lack the mark, so `tests/lanes.py` lists the folders that read none, and all others get a lane |
+| Give each lane and each launcher a session of its own | Chosen. Linux shares a core among sessions, and each rank has one. In the refused work, a process beside two busy sessions got 15% of its core, and 34% in its own |
+
+A lane also has a network of its own, so its name servers fail at once. A failed test keeps its folder, and CI prints each assertion last.
+
+## What it does not mend
+
+Lanes share disks, memory and caches. They count cores, and neither quotas nor sibling threads.
