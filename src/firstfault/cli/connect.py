@@ -71,6 +71,7 @@ def with_client(command: _Command, only_reads: bool = False) -> _Command:
         data_dir: Path | None = None,
         **arguments: Any,
     ) -> None:
+        source: Archive | Client | None = None
         try:
             live = functools.partial(connect, config, endpoints, credentials, only_reads)
             source = _archive(data_dir) if data_dir else live()
@@ -81,8 +82,9 @@ def with_client(command: _Command, only_reads: bool = False) -> _Command:
             raise Failure(error, EXIT_UNREACHABLE) from error
         except (Rejected, ValueError) as error:
             raise Failure(error) from error
-        if source.stale:
-            click.echo("Warning: no majority confirmed this answer; it may be old.", err=True)
+        finally:
+            if source and source.stale:
+                click.echo("Warning: no majority confirmed this answer; it may be old.", err=True)
         if exit_code:
             raise SystemExit(exit_code)
 

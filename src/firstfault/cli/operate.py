@@ -26,7 +26,7 @@ from firstfault.cli.connect import (
     some_hosts,
     with_client,
 )
-from firstfault.coordinator.api.errors import Rejected
+from firstfault.coordinator.api.errors import Rejected, Unreachable
 from firstfault.report import words
 from firstfault.report.models import Done, Status
 
@@ -125,8 +125,10 @@ def start(
     job = msgspec.to_builtins(load_job(job_file)) if job_file else None
     if job:
         del job["timing"]["slack"]  # no setting: it follows from the job's size
-    if fresh and (step := client.status().checkpoint_step):
-        _confirm(f"This leaves the checkpoint of step {step:,} unused.", yes)
+    if fresh:  # the folder may hold one that the ledger does not know of
+        step = client.status().checkpoint_step
+        which = f"the checkpoint of step {step:,}" if step else "any checkpoint in the job's folder"
+        _confirm(f"This leaves {which} unused.", yes)
     command = command_digest(load_command(job_file)) if job_file else ""
     done = _act(client, as_json, "start", job=job, fresh=fresh, command=command)
     _follow(client, done, wait_s, _trains)
@@ -141,7 +143,7 @@ def start(
 def stop(client: Client, now: bool, failed: str, wait_s: float, yes: bool, as_json: bool) -> None:
     """End the job, with no blame. An elastic job first saves a checkpoint, at its next step."""
     found = client.status()
-    if found.condition in ("waiting", "ended"):
+    if found.condition in ("waiting", "ended") and not client.stale:
         raise Rejected("no job is running")
     loss = ""
     if now or failed or found.observe_only or not found.elastic:
@@ -182,7 +184,10 @@ def evict(
     found = client.status()
     # Between jobs it may be a host that only the next one will have.
     rows = [] if found.condition in ("waiting", "ended") else client.hosts(listed)
-    if replicas := sorted({replica for row in rows for replica in row.replicas}):
+    replicas = sorted({replica for row in rows for replica in row.replicas})
+    if not replicas and found.quorum and not found.quorum.has_quorum:
+        raise Unreachable(f"no majority confirms that {listed} holds no place")
+    if replicas:
         _confirm(
             f"Evicting {listed} restarts {words.replicas(replicas)} of {found.replicas} and any "
             f"tied to them, with {words.count(len(found.ready_spares), 'spare')} ready. If too "

@@ -67,7 +67,12 @@ def _host(source: Source, found: IncidentDetail, host: str) -> Iterator[str]:
     others = [each for each in named if each.incident != found.incident.number]
     yield f"  history  named in {words.count(len(others), 'other incident')}"
     yield from (f"           incident {each.incident}: {each.because}" for each in others)
-    latest_first = sorted(_records(source, host, found.arose_in), key=lambda each: -each.hlc)
+    # An epoch may also hold an earlier incident of this host, from before its repair.
+    before = [each.incident for each in others if each.incident < found.incident.number]
+    since_ns = source.incident(max(before)).incident.wall_ns if before else 0
+    stored = list(_records(source, host, found.arose_in))
+    own = [each for each in stored if each.wall_ns > since_ns] or stored
+    latest_first = sorted(own, key=lambda each: -each.hlc)
     firsts = {each.text: each for each in latest_first}  # an exit quotes the kernel's record again
     records = sorted(firsts.values(), key=lambda each: each.hlc)[:MAX_RECORDS]
     yield from (f"  logged   {stamp(r.wall_ns, 'milliseconds')} {r.text}" for r in records)

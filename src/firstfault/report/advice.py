@@ -96,14 +96,13 @@ _REPAIRS = {
     "wrong": "send the vendor this chain, since a GPU that computes wrongly often logs nothing.",
 }
 _HURRY = "If the job should go on without {hosts}, run `firstfault evict {hosts}`."
-MAX_FINDINGS = 3
 
 
 def for_hosts(state: JobState, incident: Incident, course: Course) -> tuple[str, ...]:
     """A finding that names no host has its own `check` instead."""
     if incident.cleared_by or (incident.closing and incident.closing.how == "resumed"):
         return ()
-    findings = incident.verdict.findings[:MAX_FINDINGS]
+    findings = incident.verdict.findings
     found = (text for each in findings for text in _for(each, state, incident, course))
     return tuple(dict.fromkeys(filter(None, found)))
 

@@ -189,6 +189,8 @@ class History:
             self.hosts.update(state.known)
         elif isinstance(record, records.Evict | records.QueueDiagnosis):
             self.hosts.update(dict.fromkeys(record.hosts))
+        elif isinstance(record, records.SetAside):
+            self.hosts.update(dict.fromkeys([*record.aside, *record.noted, *record.observed]))
         if isinstance(record, records.Note) and record.kept:
             self.orphans.append(entries.describe(entry, len(state.incidents)))
         elif entry.actor:

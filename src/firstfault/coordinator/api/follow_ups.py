@@ -30,6 +30,7 @@ from firstfault.store.reader import EvidenceReader, Query
 POLL_S = 1.0
 CALM_S = 5.0  # with no new error
 LONGEST_STORM_S = 70.0
+LEFT_UNDONE_S = 180.0  # by the next proposer, which may reach no majority
 HORIZON_S = 3600.0  # an older incident's events may have expired
 
 
@@ -49,16 +50,17 @@ async def follow_up(service: Service) -> None:
                 calm[number] = errors, now_s
             if now_s - calm[number][1] >= CALM_S or age_s > LONGEST_STORM_S:
                 with suppress(NoQuorum, Refused):
-                    await _record(service, history.state.incidents[number - 1])
+                    await _record(service, history.state.incidents[number - 1], age_s)
 
 
-async def _record(service: Service, incident: Incident) -> None:
+async def _record(service: Service, incident: Incident, age_s: float) -> None:
     fresh, reports = await service.look(), service.reports
     if (
         fresh
         and reports.repaired
         and reports.quorum
-        and reports.quorum.proposer == reports.quorum.name
+        and reports.quorum.has_quorum
+        and (reports.quorum.proposer == reports.quorum.name or age_s > LEFT_UNDONE_S)
     ):
         data, earliest = await service.bundle(incident.number), await _earliest(service, incident)
         course = reports.history.courses[incident.number - 1]

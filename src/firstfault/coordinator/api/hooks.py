@@ -27,6 +27,7 @@ from firstfault.coordinator.api.alarm_watch import AlarmWatch, Notice, opening
 from firstfault.coordinator.api.service import REQUEST_TIMEOUT_S, Service
 from firstfault.coordinator.local import NoQuorum, Refused
 from firstfault.job import hostlist
+from firstfault.ledger.status import Quorum
 from firstfault.records import Note
 from firstfault.report import alarms, diagnoses, incidents, words
 from firstfault.report.history import Concluded, History
@@ -36,6 +37,7 @@ OUTCOMES = ("delivered", "failed", "capped")
 RETRY_AFTER_S = (1.0, 2.0, 5.0, 15.0, 60.0, 120.0, 300.0)
 MAX_ASKED_WAIT_S = 3600.0
 POLL_S = 0.25
+TAKE_OVER_S = 5.0  # beyond one try, for each coordinator in turn
 LOOK_EVERY_S = 2.0  # for alarms, which costs the deciding process a status
 MAX_RUNNING = 4  # of each kind, so that a dead webhook holds up no drain
 _HOUR_NS = 3600 * 10**9
@@ -160,6 +162,8 @@ class Hooks:
         self._service = service
         self._table = table
         self._watch = AlarmWatch()
+        self._owed_since_s: dict[str, float] = {}
+        self._taken_over: set[str] = set()
         self._slots = {kind: asyncio.Semaphore(MAX_RUNNING) for kind in ("webhook", "drain")}
 
     async def run(self) -> None:
@@ -175,7 +179,10 @@ class Hooks:
                 due = recorded | self._seen()
                 for name in running.keys() - due.keys():  # settled elsewhere, or released
                     running.pop(name).cancel()
+                    del self._owed_since_s[name]
+                    self._taken_over.discard(name)
                 for name in due.keys() - running.keys():
+                    self._owed_since_s[name] = time.monotonic()
                     running[name] = tasks.create_task(self._settle(due[name]))
 
     async def _look_for_alarms(self) -> None:
@@ -217,10 +224,21 @@ class Hooks:
             with suppress(NoQuorum):
                 fresh, quorum = await self._service.look(), self._service.reports.quorum
                 is_next = fresh and quorum and quorum.proposer == quorum.name
-                is_confirmed = is_next and await self._service.confirm()
-                if is_confirmed and hook.id in self._recorded() | self._seen():
+                takes_over = fresh and quorum and not is_next and self._is_left_undone(hook, quorum)
+                may = (is_next or takes_over) and await self._service.confirm(REQUEST_TIMEOUT_S)
+                if may and hook.id in self._recorded() | self._seen():
+                    self._taken_over.update([hook.id] if takes_over else ())
                     return
             await asyncio.sleep(POLL_S)
+
+    def _is_left_undone(self, hook: Owed, quorum: Quorum) -> bool:
+        """The next proposer may be heard here, and yet reach no majority. It then notes nothing."""
+        turn = 1 + sum(each.name < quorum.name for each in quorum.members)
+        wait_s = self._table.timeout_s + turn * TAKE_OVER_S
+        if f"retry/{hook.id}" in self._service.state.requests:
+            wait_s += turn * MAX_ASKED_WAIT_S
+        waited_s = time.monotonic() - self._owed_since_s[hook.id]
+        return hook.id in self._taken_over or waited_s > wait_s
 
     async def _deliver(self, hook: Owed) -> str:
         cause, asked_s = "", 0.0
@@ -238,6 +256,9 @@ class Hooks:
                 cause = cause or type(error).__name__
                 asked_s = error.wait_s if isinstance(error, _Failed) else 0.0
                 _log.warning("hook failed", id=hook.id, cause=cause)
+            quorum, noted = self._service.reports.quorum, f"retry/{hook.id}"
+            if quorum and len(quorum.members) > 1 and noted not in self._service.state.requests:
+                await self._record(Note("retry", f"{hook.id} will be tried again"), noted)
         return f"failed {hook.id}: {cause}"
 
     async def _post(self, hook: Owed) -> None:
