@@ -47,4 +47,11 @@ def test_jobs_run_back_to_back(finish):
 def test_jobs_with_their_own_ids_share_an_endpoint(launcher, finish):
     flags = "--nnodes=2", "--rdzv-backend=c10d", f"--rdzv-endpoint=127.0.0.1:{free_ports(1)}"
     flags += "--local-addr=127.0.0.1", "--log-dir=logs"
+    if (
+        launcher == TORCHRUN
+    ):  # one that served the endpoint would fail the other job by ending first
+        from torch.distributed import TCPStore
+
+        endpoint = TCPStore("127.0.0.1", 0, is_master=True, wait_for_workers=False)
+        flags += f"--rdzv-endpoint=127.0.0.1:{endpoint.port}", "--rdzv-conf=is_host=0"
     finish(*((*launcher, *flags, f"--rdzv-id={job}", "train.py", job, "4") for job in "ABAB"))
