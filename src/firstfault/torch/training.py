@@ -57,7 +57,7 @@ def join(
         runtime.position.publish(checkpoint_folder=folder.path_hash)
         runtime.on_view = lambda view: folder.show(view) if runtime.driver.trained else None
         runtime.start()
-        watch.send_sections_to(runtime.tracker.long_section)
+        watch.send_sections_to(runtime.tracker.declared_section)
         world = World(runtime, reduce_over)
         return Training(runtime, world, folder, checkpoint_steps, pause, scratch)
     except RefusalError as refusal:
