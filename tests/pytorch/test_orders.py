@@ -334,16 +334,15 @@ def test_items_that_are_read_ahead_do_not_share_the_sources_buffer():
 
 
 def test_a_generator_that_is_tracked_beside_its_stream_does_not_draw_an_item_twice():
-    def make():
-        source = Order(
-            lambda own: iter(lambda: torch.randint(10**9, (), generator=own.rng).item(), -1)
-        )
-        source.rng = torch.Generator().manual_seed(0)
-        return source
+    def make(state=b""):
+        rng = torch.Generator().manual_seed(0)
+        source = Order(lambda _: (torch.randint(10**9, (), generator=rng) for _ in range(SIZE)))
+        (own := Own([Stream(source, None, 0), rng])).load(state)
+        return own
 
-    (own := Own([Stream(source := make(), None, 0), source.rng])).load(b"")
+    own = make()
     own.open(), next(own.streams[0]), own.close(), own.put_back()
-    assert read(own, 3) == list(islice(make(), 3))
+    assert read(own, 3) + read(make(own.counted), 3) == list(make().streams[0].source)[:6]
 
 
 def test_an_item_that_would_lose_its_class_is_not_lent():

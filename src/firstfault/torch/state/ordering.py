@@ -5,7 +5,8 @@ is named by its path of attributes from the source.
 """
 
 import random
-from types import FunctionType, ModuleType
+from contextlib import suppress
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 import numpy
@@ -28,7 +29,7 @@ class Ordering:
         self.generators: dict[str, Any] = {}
         found, seen = [("", source)], {id(source)}
         for path, part in found:
-            for name, value in _within(part):
+            for name, value in (*_within(part), *_named_by_its_code(part)):
                 if id(value) in seen or len(seen) >= MAX_PARTS:
                     continue
                 if isinstance(value, draws.GENERATORS):
@@ -90,6 +91,21 @@ def _within(part: object) -> list[tuple[str, Any]]:
             items = list(value.values() if type(value) is dict else value)
             found += [(f"{name}[{index}]", each) for index, each in enumerate(items)]
     return found
+
+
+def _named_by_its_code(part: object) -> list[tuple[str, Any]]:
+    """The generators that its methods and functions have as globals, or in their closures."""
+    members = *vars(type(part)).values(), *getattr(part, "__dict__", {}).values()
+    found: dict[str, Any] = {}
+    for function in (each for each in members if type(each) is FunctionType):
+        code = function.__code__
+        for inner in (code, *(each for each in code.co_consts if type(each) is CodeType)):
+            found |= {name: function.__globals__.get(name) for name in inner.co_names}
+        for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
+            with suppress(ValueError):  # it has no value yet
+                found[name] = cell.cell_contents
+    own = ((name, each) for name, each in found.items() if each is not torch.default_generator)
+    return [(f"<{name}>", each) for name, each in own if isinstance(each, draws.GENERATORS)]
 
 
 def _is_a_part(value: object) -> bool:
