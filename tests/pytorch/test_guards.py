@@ -12,7 +12,13 @@ from torch.optim import lr_scheduler as schedulers  # noqa: E402
 
 from firstfault.torch import RefusalError  # noqa: E402
 from firstfault.torch.checks.clipping import Probes, shows_clipping  # noqa: E402
-from firstfault.torch.checks.guards import Guards, IdleOptimizers, check_kinds, check_none_dropped  # noqa: E402
+from firstfault.torch.checks.guards import (  # noqa: E402
+    Guards,
+    IdleOptimizers,
+    check_kinds,
+    check_none_dropped,
+    check_not_counted,
+)
 from firstfault.torch.loop.automatic import Automatic  # noqa: E402
 from firstfault.torch.loop.course import Course  # noqa: E402
 from firstfault.torch.state.tracked import State  # noqa: E402
@@ -414,3 +420,11 @@ def test_one_tracked_scheduler_does_not_answer_for_another_optimizers():
     schedulers = [torch.optim.lr_scheduler.StepLR(each, 1) for each in optimizers]
     with pytest.raises(RefusalError, match="the scheduler of SGD"):
         Guards(State([*optimizers, schedulers[0]], []), Probes(True), None, id).begin()
+
+
+@pytest.mark.parametrize("wrap", [enumerate, lambda phases: zip("ab", phases, strict=True)])
+def test_phases_that_are_counted_from_outside_are_refused(wrap):
+    check_not_counted(phases := (each for each in range(2)))
+    wrapped = wrap(phases)
+    with pytest.raises(RefusalError, match=rf"write job.phases\({type(wrapped).__name__}"):
+        check_not_counted(phases)

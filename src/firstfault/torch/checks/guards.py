@@ -68,6 +68,18 @@ def check_none_dropped(before: Sequence[Any], now: Sequence[Any]) -> None:
         )
 
 
+def check_not_counted(phases: object) -> None:
+    holders = gc.get_referrers(phases)
+    tuples = [each for each in holders if type(each) is tuple]
+    for each in holders + (gc.get_referrers(*tuples) if tuples else []):
+        if type(each) in (enumerate, zip):
+            name = type(each).__name__
+            raise RefusalError(
+                f"{name}(job.phases(...)) would start again in a new process, which skips the "
+                f"phases that have ended; write job.phases({name}(...))"
+            )
+
+
 class IdleOptimizers:
     """An automatic loop steps only those that are tracked, so no hook would show another."""
 

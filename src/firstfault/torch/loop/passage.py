@@ -11,6 +11,7 @@ import math
 import os
 import time
 import traceback
+import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
@@ -98,6 +99,7 @@ class Passage:
         self._at_phase = b""  # a digest of the shared state as this phase opened
         self.samplers: set[Key] = set()  # that the script has made
         self._samplers_before: tuple[Key, ...] = ()  # that a rerun's loop had read
+        self._given_phases: Callable[[], object]
         self._idle: guards.IdleOptimizers
         self._totals = Totals()
         self._latecomers = Latecomers(runtime, checkpoints, point.checkpoint_steps)
@@ -128,7 +130,14 @@ class Passage:
             self.start.resume(has_loaded_own)
 
     def phases(self, items: Iterable[T]) -> Iterator[T]:
+        phases = self._phases(items)
+        self._given_phases = weakref.ref(phases)
+        return phases
+
+    def _phases(self, items: Iterable[T]) -> Iterator[T]:
         self.check_is_tracking()
+        with self._refusing():
+            guards.check_not_counted(self._given_phases())
         if self._has_phases or self._latest:
             what = "is called twice" if self._has_phases else "follows a loop that is outside it"
             self._refuse_a_second(f"job.phases {what}")

@@ -1,0 +1,35 @@
+# A count is not a place
+
+A stream resumed by skipping as many items as had counted. Independent model testers showed ten ordinary loaders for which
+those were other items: each lost 4 to 17 of 48 samples after one kill, and exited 0.
+
+## How to come to the place
+
+| Option | Why it lost, or won |
+|---|---|
+| Record which samples have been used | It grows with the pass, and own state goes to every twin in each step. Batches would have to be made anew |
+| Open the pass twice at the start, and refuse if it differs | That moves a source's counters, uses up a queue, and refuses sound augmentation |
+| Only compare a digest, and stop if it differs | Nothing is silent, but one kill would end most of those jobs, and no rerun could go on |
+| Always read every earlier pass again | Right for any seeded source, but a replacement in epoch 90 would read 90 epochs |
+| Record what decides the order, try the quickest way first, and compare a digest after each | Chosen. All 33 sources of `tests/pytorch/test_orders.py` give the first process's items at seven places |
+
+All but the last were rejected on paper. The digest is what lets the rest be guesses: a source's attributes are searched
+for generators, epochs and counts, and a wrong guess only leads on to the next way. Counts other than the epoch are set only
+after a mismatch, since one may say which shard is in a cache that the new process has yet to fill.
+
+## What to compare
+
+Augmentation in persistent workers differs after any restart, and is sound. So a sampler's indices are compared where there
+are any. Otherwise whole numbers and text are, and floats and bytes only while those have not varied. An item that pairs its
+own position with floats therefore passes in any order.
+
+A source's `state_dict` is tested by keeping it from four items back. With one item, a shuffle of twelve would pass one time
+in twelve. Our first version loaded a state that had fewer items behind it, and a source that forgets its shuffle buffer then
+passed; such a pass is now read from its start. If no way fits a source that has a state and no sampler, its latest state is
+trusted, since a curriculum changes its items soundly. An iterable data set in workers is trusted at once: masking tokens at
+random would otherwise make each restart read its whole pass.
+
+## Cost
+
+Each item's indices or labels are hashed. A place with a state also holds the global generators, 10 kB or twice that, and may
+hold two states. A loader whose state does not hold is read from the start of its pass.
