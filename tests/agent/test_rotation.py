@@ -2,6 +2,7 @@
 
 import asyncio
 import gzip
+import lzma
 import os
 import shutil
 from itertools import count
@@ -95,8 +96,38 @@ def test_a_file_that_is_written_anew_is_read_though_it_is_no_shorter(tmp_path, r
     assert heard == ["line 0", "a longer line"]
 
 
+@pytest.mark.parametrize("restarts", [True, False])
+@pytest.mark.parametrize("name", ["4", "20270109"])
+@pytest.mark.parametrize("before", [0, 3])
+def test_an_old_file_that_is_unpacked_or_copied_is_not_read_as_new(
+    tmp_path, before, name, restarts
+):
+    (log := Log(tmp_path)).rotate("rename")
+    log.write(before)
+
+    def change():
+        log.old(name).write_text("of last month\n")
+        log.rotate("rename")
+        log.write(1)
+
+    assert read_around(log, change, restarts) == (log.lines, 0)
+
+
+@pytest.mark.parametrize("before", [0, 3])
+def test_a_file_that_was_moved_elsewhere_is_told_of(tmp_path, before):
+    (log := Log(tmp_path)).write(before)
+
+    def change():
+        log.write(1)
+        log.path.rename(tmp_path / "elsewhere")
+        log.write(1)
+
+    assert read_around(log, change)[1] == 1
+
+
+@pytest.mark.parametrize(("suffix", "packer"), [("gz", gzip), ("xz", lzma)])
 @pytest.mark.parametrize("gone", [1, 2])
-def test_a_file_that_was_compressed_unread_is_told_of(tmp_path, gone):
+def test_a_file_that_was_compressed_unread_is_read_or_told_of(tmp_path, gone, suffix, packer):
     (log := Log(tmp_path)).write(1)
 
     def change():
@@ -104,12 +135,15 @@ def test_a_file_that_was_compressed_unread_is_told_of(tmp_path, gone):
             log.write(1)
             log.rotate("rename")
         log.write(1)
-        (packed := log.old(f"{gone}.gz")).write_bytes(gzip.compress(log.old(gone).read_bytes()))
+        (packed := log.old(f"{gone}.{suffix}")).write_bytes(
+            packer.compress(log.old(gone).read_bytes())
+        )
         shutil.copystat(log.old(gone), packed)
         log.old(gone).unlink()
 
     heard, losses = read_around(log, change)
-    assert (heard, losses) == ([line for line in log.lines if line != f"line {3 - gone}"], 1)
+    lost = [f"line {3 - gone}"] * (packer is lzma)
+    assert (heard, losses) == ([line for line in log.lines if line not in lost], len(lost))
 
 
 def test_after_a_reboot_only_that_boots_gpu_lines_are_news(tmp_path):

@@ -45,18 +45,22 @@ def test_what_a_full_disk_refused_is_written_once_it_has_room(tmp_path, monkeypa
     assert (successor.bookmarks, successor.memory().slot) == (marks, 5)
 
 
-@pytest.mark.parametrize("rebooted", [True, False])
-def test_a_contained_error_explains_nothing_after_a_reboot(tmp_path, monkeypatch, rebooted):
+@pytest.mark.parametrize(("rebooted", "uptime_lost_s"), [(True, 0), (False, 0), (False, 600_000)])
+def test_a_contained_error_explains_nothing_after_a_reboot(
+    tmp_path, monkeypatch, rebooted, uptime_lost_s
+):
     async def scenario():
         async with cluster_in(tmp_path) as cluster:
             agent = await cluster.start("s0")
-            a_week_on = Now(time.monotonic() + 7 * 86400, time.time_ns())
+            then = Now(time.monotonic() + uptime_lost_s, time.time_ns())
             line = "NVRM: Xid (PCI:0000:3b:00): 94, Contained: SM (0x1). RST: No, D-RST: No"
-            agent.apply(lambda _: agent._core.on_lines([line], a_week_on, None, None))
+            agent.apply(lambda _: agent._core.on_lines([line], then, None, None))
             agent.close()
             if rebooted:
                 monkeypatch.setattr("firstfault.agent.shell.host.boot_id", lambda: "the next")
             successor = await cluster.start("s0")
-            assert (successor._core._hardware.suspect(time.monotonic()) is None) == rebooted
+            assert (successor._core._hardware.suspect(time.monotonic()) is None) == bool(
+                rebooted or uptime_lost_s
+            )
 
     uvloop.run(scenario())

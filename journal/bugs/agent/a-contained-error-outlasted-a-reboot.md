@@ -9,4 +9,7 @@ lasted.
 
 **Fix.** A reboot clears both things that the memory dates by uptime: that record, and ports that are down.
 
+The tester's script still failed, since only its uptime goes back, as when a container
+is made anew. So a record from the future explains nothing either.
+
 **Test.** `tests/agent/test_what_outlasts.py`.

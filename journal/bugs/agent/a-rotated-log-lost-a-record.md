@@ -16,5 +16,5 @@ a newer rotated file shows that case.
 
 **Test.** `tests/agent/test_rotation.py`.
 
-**Costs and limits.** Each read fetches 512 bytes more. Compressed files are not read. A running agent does not report a
+**Costs and limits.** Each read fetches 512 bytes more. A running agent does not report a
 truncation that left no copy, since monitors rewrite their files in that way.

@@ -111,7 +111,7 @@ class Hardware:
 
     def suspect(self, now_s: float) -> Clue | None:
         """The record that would explain a rank's CUDA error now."""
-        if self._contained and now_s - self._contained.at_s <= CONTAINED_FOR_S:
+        if self._contained and 0 <= now_s - self._contained.at_s <= CONTAINED_FOR_S:
             return self._contained
         record = self.deferred
         return Clue(Reading("hardware", record.kind, {}), record.line, now_s) if record else None

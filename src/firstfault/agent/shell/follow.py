@@ -71,7 +71,7 @@ class FileFollower:
         self._is_rewritten = self._is_in_a_gap = self._rotating = False
         self._busy = True  # a read is coming soon, whatever the notices say
         if cursor and cursor.inode:
-            if not self._find(cursor) and cursor.offset:
+            if not self._find(cursor):
                 self._lose()
         elif self._open(path) and cursor is None:
             self._go_to(self._offset + self._unread_bytes())
@@ -204,7 +204,7 @@ class FileFollower:
     def _was_copied_away(self, descriptor: int) -> bool:
         """Of a file that had been empty, only a new rotated one shows that."""
         is_changed = os.fstat(descriptor).st_mtime_ns != self._modified_ns
-        return is_changed and bool(rotation.written_after(self._path, self.cursor))
+        return is_changed and bool(rotation.since(self._path, self.cursor)[1])
 
     def _read(self) -> int:
         left = CHUNK_BYTES if self._end is None else max(0, self._end - self._offset)
@@ -248,7 +248,7 @@ class FileFollower:
                 return False
             if found.st_size or found.st_ino != self._awaited:
                 self._awaited = found.st_ino
-                self._look_ahead(self.cursor)
+                self._look_ahead(rotation.since(self._path, self.cursor)[1])
             if not (found.st_size or self._ahead):
                 return False  # until the writer has moved over, it may still add to the old file
         return self._next_file()
@@ -256,24 +256,23 @@ class FileFollower:
     def _find(self, cursor: Cursor, is_in_place: bool = True) -> bool:
         """Goes to the cursor's place if any file still holds it, and else to what came next."""
         is_in_place = is_in_place and rotation.holds(self._path, cursor)
-        if is_in_place and cursor.offset:
-            homes = [self._path]
-        else:
-            homes = [each.path for each in rotation.copies_of(self._path, cursor)]
-            self._look_ahead(cursor)
-        if homes and self._open(homes[-1]):
-            self._go_to(max(self._offset, cursor.offset))
-            return True
-        self._next_file()
-        return is_in_place
+        if not (is_in_place and cursor.offset and self._open(self._path)):
+            home, later = rotation.since(self._path, cursor)
+            self._look_ahead(later)
+            if home is None:
+                self._next_file()
+                return is_in_place
+            self._release()
+            self._begin(home.open())
+        self._go_to(max(self._offset, cursor.offset))
+        return True
 
-    def _look_ahead(self, cursor: Cursor) -> None:
-        for each in rotation.written_after(self._path, cursor):
-            with suppress(OSError):
-                if not each.is_compressed:
-                    self._ahead.append(os.open(each.path, os.O_RDONLY | os.O_NONBLOCK))
-                    continue
-            self._lose()
+    def _look_ahead(self, later: list[rotation.Rotated]) -> None:
+        for each in later:
+            try:
+                self._ahead.append(each.open())
+            except OSError:
+                self._lose()
 
     def _next_file(self) -> bool:
         self._finish_line()

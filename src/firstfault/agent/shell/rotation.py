@@ -4,16 +4,20 @@ An inode and a size do not identify a place: a truncated file grows again, and a
 inode is used again. The bytes just before the place do.
 """
 
+import gzip
 import os
 import re
 import zlib
 from contextlib import suppress
+from math import inf
 from pathlib import Path
 from typing import NamedTuple
 
 from msgspec import Struct
 
 TAIL_BYTES = 512  # before a place, by which it is known
+MAX_UNPACKED_BYTES = 64 << 20  # which holds up the agent for a few tenths of a second
+_FIRST_DATE = 100_000  # as YYMMDD
 _COMPRESSED = r"\.(?:gz|xz|bz2|zst|lz4)"
 
 
@@ -27,26 +31,42 @@ class Cursor(Struct, frozen=True, array_like=True):
 
 
 class Rotated(NamedTuple):
-    """A file that the log has been moved to, such as kern.log.1. They sort oldest first."""
+    """A file that the log has been moved to, such as kern.log.1 or kern.log-20270109.gz."""
 
+    age: int  # by its name: counts rise with age, and dates fall
     modified_ns: int
-    youth: int  # of two that were written in one tick of the clock, the lower number is newer
     path: Path
     inode: int
-    is_compressed: bool
+    packing: str  # such as ".gz"
+
+    def open(self) -> int:
+        """A descriptor of its plain text. Raises OSError."""
+        if not self.packing:
+            return os.open(self.path, os.O_RDONLY | os.O_NONBLOCK)
+        try:
+            with gzip.open(self.path) as packed:
+                text = packed.read(MAX_UNPACKED_BYTES + 1)
+        except (EOFError, zlib.error) as error:
+            raise OSError(f"{self.path} is damaged: {error}") from error
+        if len(text) > MAX_UNPACKED_BYTES:
+            raise OSError(f"{self.path} is too large to unpack")
+        with open(os.memfd_create("log"), "wb") as plain:
+            plain.write(text)
+            return os.dup(plain.fileno())
 
 
 def rotated(log: Path) -> list[Rotated]:
-    named, found = re.compile(rf"{re.escape(log.name)}([-.0-9]*[0-9])({_COMPRESSED})?"), []
+    """Newest first. A log is rotated by count or by date, so the rarer kind are only copies."""
+    named, found = re.compile(rf"{re.escape(log.name)}([-.0-9]*[0-9])({_COMPRESSED}|)"), []
     with suppress(OSError):
         for path in log.parent.iterdir():
             if name := named.fullmatch(path.name):
                 with suppress(OSError):
                     file, number = path.stat(), int(re.sub(r"\D", "", name[1]))
-                    found.append(
-                        Rotated(file.st_mtime_ns, -number, path, file.st_ino, bool(name[2]))
-                    )
-    return sorted(found)
+                    age = -number if number >= _FIRST_DATE else number
+                    found.append(Rotated(age, file.st_mtime_ns, path, file.st_ino, name[2]))
+    counted, dated = [f for f in found if f.age >= 0], [f for f in found if f.age < 0]
+    return sorted(dated if len(dated) > len(counted) else counted)
 
 
 def first_byte(descriptor: int) -> int:
@@ -65,9 +85,12 @@ def bytes_before(descriptor: int, offset: int) -> bytes:
 def holds(path: Path, cursor: Cursor) -> bool:
     """Whether it is the cursor's file or a copy of it. Raises OSError if it cannot be read."""
     try:
-        descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
+        return _holds(os.open(path, os.O_RDONLY | os.O_NONBLOCK), cursor)
     except FileNotFoundError:
         return False
+
+
+def _holds(descriptor: int, cursor: Cursor) -> bool:
     try:
         file = os.fstat(descriptor)
         if cursor.tail is None or not cursor.offset:
@@ -77,21 +100,19 @@ def holds(path: Path, cursor: Cursor) -> bool:
         os.close(descriptor)
 
 
-def copies_of(log: Path, cursor: Cursor) -> list[Rotated]:
-    """The rotated files that hold the cursor's place. The likeliest is last."""
-    found = []
+def since(log: Path, cursor: Cursor) -> tuple[Rotated | None, list[Rotated]]:
+    """The rotated file that holds the cursor's place, if any does, and those after it in order.
+
+    A file is later only by both its name and its time, since unpacking makes one look new.
+    """
+    later: list[Rotated] = []
     for each in rotated(log):
+        if cursor.modified_ns is not None and each.modified_ns < cursor.modified_ns:
+            break
         with suppress(OSError):
-            if not each.is_compressed and holds(each.path, cursor):
-                found.append(each)
-    return sorted(found, key=lambda each: each.inode == cursor.inode)
-
-
-def written_after(log: Path, cursor: Cursor) -> list[Rotated]:
-    """The rotated files that lie between the cursor's file and the log of today."""
-    own = copies_of(log, cursor)
-    others = [each for each in rotated(log) if each.path not in {copy.path for copy in own}]
-    if own:
-        return [each for each in others if each > own[-1]]
-    since_ns = cursor.modified_ns
-    return [] if since_ns is None else [each for each in others if each.modified_ns > since_ns]
+            if _holds(each.open(), cursor):
+                return each, later
+        if not (later and later[0].age == each.age):
+            later.insert(0, each)
+    since_ns = inf if cursor.modified_ns is None else cursor.modified_ns
+    return None, [each for each in later if each.modified_ns > since_ns]
