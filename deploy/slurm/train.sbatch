@@ -70,12 +70,15 @@ is_preempted() { # in a grace time, Slurm has ended the steps, and has yet to en
     [[ $shown =~ StartTime=([0-9]+).*[[:space:]]PreemptTime=([0-9]+) ]] &&
     ((BASH_REMATCH[2] >= BASH_REMATCH[1]))
 }
-give_up() {
-  if is_preempted; then # a script that exits by itself is not requeued
+await_preemption() { # a script that exits by itself is not requeued
+  if is_preempted; then
     echo "firstfault: the job is preempted; waiting for Slurm to end it" >&2
     stop_now
     while is_preempted; do sleep 2; done
   fi
+}
+give_up() {
+  await_preemption
   reason=$1
   echo "firstfault: giving up: $1" >&2
   exit 1
@@ -137,7 +140,7 @@ look_after() { # the stop is asked for until it shows, since no coordinator may 
   kill -0 "$agents" 2>/dev/null || give_up "srun has ended, and every agent with it"
   if $warned && $elastic && [[ $job && $condition != stopping ]]; then firstfault stop --yes --wait 0 || true; fi
 }
-failure() { # how this job ended, unless it ended well. The next may have begun by now
+failure() { # how this job ended, unless it finished. The next may have begun by now
   { firstfault history --json --last 10000 || true; } | python3 -c '
 import json, sys
 rows = json.loads(sys.stdin.read() or "[]")
@@ -146,7 +149,7 @@ if len(rows) == 10000:  # a long job began before these
 rows = [row for row in rows if row["kind"] in ("begin", "end")] + [{"text": "how the job ended is not known"}]
 ends = [end["text"] for begin, end in zip(rows, rows[1:]) if begin["text"].startswith(sys.argv[1] + " begins")]
 how = ends[-1] if ends else "how the job ended is not known"
-print("" if how.startswith(("the job ended (finished)", "the job ended (stopped)")) else how)' "slurm-$SLURM_JOB_ID"
+print("" if how.startswith("the job ended (finished)") else how)' "slurm-$SLURM_JOB_ID"
 }
 
 # Slurm's warning of the time limit goes to this script's node alone, which may have been lost.
@@ -214,4 +217,4 @@ for _ in {1..30}; do # a coordinator that lags may lack the end
   if [[ $how != "how the job ended is not known" ]]; then break; fi
   sleep 2
 done
-if [[ $how ]]; then give_up "$how"; fi
+if [[ $how == "the job ended (stopped)"* ]]; then await_preemption; elif [[ $how ]]; then give_up "$how"; fi

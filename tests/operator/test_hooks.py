@@ -112,9 +112,9 @@ def test_a_webhook_that_is_still_owed_names_its_own_job(ledger):
 def test_no_hook_runs_on_a_state_that_no_majority_confirms(tmp_path, ledger, webhook, monkeypatch):
     asked, confirm = [], Service.confirm
 
-    async def behind(service):
+    async def behind(service, patience_s):
         asked.append(len(webhook.bodies))
-        return len(asked) > 3 and await confirm(service)
+        return len(asked) > 3 and await confirm(service, patience_s)
 
     monkeypatch.setattr(Service, "confirm", behind)
     with serving(tmp_path, ledger, hooks={"webhook": webhook.url}):

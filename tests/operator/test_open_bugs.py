@@ -37,7 +37,7 @@ def test_a_slow_host_that_stays_is_charged_for_all_the_time_that_it_costs():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_ranks_meet_without_a_name_server():
     tables = {"coordinator": [{"name": "c0"}], "job": {"hosts": "localhost", "ranks_per_host": 1}}
-    config = validate(tables, Config)
+    config = validate(tables | {"network": {"addresses": {"localhost": "localhost:7000"}}}, Config)
     rank = Assignment(
         host="localhost", rank=0, local_rank=0, generation=0, run_dir="", log_path="l"
     )

@@ -92,8 +92,9 @@ def test_a_script_runs_again_after_a_reboot_only_if_it_may(url, tmp_path, ending
     assert (tmp_path / "calls").read_text().count("start job") == starts
 
 
-def test_a_job_in_its_grace_time_waits_for_slurm_to_requeue_it(url, tmp_path):
-    env = stage(tmp_path, condition="ended", end="the job ended (terminated)")
+@pytest.mark.parametrize("how", ["terminated", "stopped"])
+def test_a_job_in_its_grace_time_waits_for_slurm_to_requeue_it(url, tmp_path, how):
+    env = stage(tmp_path, condition="ended", end=f"the job ended ({how})")
     env["SHOWN"] = "StartTime=100 EndTime=260\n   PreemptEligibleTime=100 PreemptTime=200"
     with subprocess.Popen(["bash", SCRIPT], env=env, stderr=subprocess.PIPE, text=True) as script:
         try:

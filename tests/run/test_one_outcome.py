@@ -4,6 +4,7 @@ import signal
 
 import pytest
 
+from firstfault import records
 from firstfault.cli.run.local import free_ports
 from tests.run.conftest import script, until
 
@@ -32,6 +33,15 @@ def test_a_signal_to_one_node_ends_all_and_restarts_nothing(nodes, node, number)
     assert [each.wait() for each in nodes] == [128 + number] * 2
     assert [len(nodes[rank].pids(rank)) for rank in (0, 1)] == [1, 1]
     assert not any(each.told("Verdict") or each.told("Plan") for each in nodes)
+
+
+def test_a_signal_to_a_node_whose_ranks_have_finished_ends_no_other(nodes, tmp_path):
+    (tmp_path / "train.py1").touch()
+    until(lambda: any(isinstance(each, records.Finished) for each in nodes[0].records()))
+    nodes[1].process.send_signal(signal.SIGTERM)
+    assert nodes[1].wait() == 128 + signal.SIGTERM
+    (tmp_path / "train.py0").touch()
+    assert nodes[0].wait() == 0
 
 
 def test_ranks_are_numbered_within_their_role(run):

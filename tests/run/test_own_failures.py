@@ -95,6 +95,16 @@ def test_a_job_whose_folder_is_removed_ends_as_its_ranks_do(run, tmp_path, nodes
     until(lambda: not running(path))
 
 
+def test_a_job_whose_ledger_is_removed_still_ends(run, tmp_path):
+    job = run(script(tmp_path, TRAINS))
+    until(lambda: job.pids(0))
+    next(job.folder.glob("*/data")).rename(tmp_path / "gone")
+    shutil.rmtree(tmp_path / "gone")
+    until(lambda: job.told("the run's folder was removed"))
+    (tmp_path / "train.py.enough").touch()
+    assert job.wait() == 0
+
+
 def test_an_agent_that_cannot_start_again_ends_no_rank(run, tmp_path):
     bug = f"""
 import asyncio

@@ -5,7 +5,7 @@ from firstfault.rank.rehearsal import RESTART_AT, Event, Scratch
 
 OPENING = (
     "this is a rehearsal: checkpoints and the files of job.write go to a scratch folder, and "
-    "job.leads is false; any other file that the script replaces is put back at the end"
+    "job.leads is false; other files are written as usual, and only some can be put back at the end"
 )
 
 

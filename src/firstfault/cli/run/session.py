@@ -115,13 +115,14 @@ class Session:
                 return
             await asyncio.sleep(0.02)
 
-    def _interrupt(self, number: int) -> None:
+    def _interrupt(self, number: int, is_relayed: bool = False) -> None:
         """Schedulers repeat signals while ranks save, so only a second Ctrl-C cuts that short."""
-        was_relayed, self._is_relayed = self._is_relayed, False
+        was_relayed, self._is_relayed = self._is_relayed, is_relayed
         if not self._signal:
             self._signal, meeting = number, self._terms.meeting
             # Node 0 takes the coordinator with it, and an unchanged script needs every node.
-            if meeting and (isinstance(meeting, Head) or not self._terms.elastic):
+            is_needed = isinstance(meeting, Head) or not self._terms.elastic
+            if meeting and is_needed and (is_relayed or self._ranks != "done"):
                 meeting.end(Signalled(number))
             self._shut_down(number if number in self._terms.signals else signal.SIGTERM)
         elif not (was_relayed and number == self._signal):
@@ -130,8 +131,7 @@ class Session:
 
     def _on_relayed(self, number: int) -> None:
         if not self._signal:
-            self._interrupt(number)
-            self._is_relayed = True
+            self._interrupt(number, is_relayed=True)
 
     def _shut_down(self, number: int | None = None) -> None:
         for host in self._hosts:
@@ -210,7 +210,7 @@ class Session:
         return 0 if self._state.ended in SUCCESSES else FAILED
 
     async def _read(self) -> bool:
-        if self._is_unwatched:
+        if (own := self._terms.coordinator) and own.has_lost_its_folder:
             await asyncio.sleep(POLL_S)
             return False
         try:
