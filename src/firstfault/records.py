@@ -165,6 +165,7 @@ class Suspect(_Record, frozen=True):
 
     incident: int
     aside: dict[str, Aside]
+    doubted: tuple[str, ...] = ()  # so are these holders, which were fenced and had to train on
 
 
 class QueueDiagnosis(_Record, frozen=True):

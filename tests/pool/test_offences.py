@@ -169,3 +169,12 @@ def test_a_pass_voids_the_link_errors_that_were_posted_before_it_whatever_its_ho
     cluster.apply(records.Diagnose(("h3",)))
     cluster.apply(records.Diagnosed(1, passed, links_to_ns={"h3": (1000 + ahead_s) * S}))
     assert (cluster.state.is_void(before), cluster.state.is_void(posted())) == (True, False)
+
+
+@pytest.mark.parametrize("first", ["absent", "stuck"])
+def test_two_verdicts_that_one_plan_closes_are_one_origin(first):
+    cluster, both = Cluster(), {1: verdict("h3", trouble=first), 2: verdict("h3", trouble="lost")}
+    cluster.apply(records.Ruling(both[1], b"", held="it may resume"))
+    cluster.apply(records.Ruling(both[2], b"", cluster.planner(both).for_failure()))
+    diagnose(cluster, h3="passed")
+    assert cluster.state.host_state("h3") == "probation"

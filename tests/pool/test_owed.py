@@ -59,3 +59,13 @@ def test_a_struck_spare_that_gets_a_place_first_is_tested_once_it_is_idle_again(
     pool.apply(records.End("stopped"))
     pool.apply(records.Begin(pool.job, moves={3: "spare0", 5: ""}, parked=(2,)))
     assert list(pool.state.hosts.diagnoses.queue) == ["h3"]
+
+
+@pytest.mark.parametrize("has_died", [True, False])
+def test_a_holder_in_doubt_that_had_to_train_on_holds_up_no_restart(has_died):
+    site = PoolSite.training(spares=0, elastic=False)
+    site.ask(records.QueueDiagnosis(("h1",), "a doubt", fenced=True))
+    assert site.runs("h1")
+    site.die("h0") if has_died else site.ask(records.FullRestart("by hand"))
+    site.wait(10)
+    assert (site.outcomes("h1"), len(site.state.plans)) == (["passed"] * has_died, 1)

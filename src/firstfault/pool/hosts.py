@@ -38,7 +38,8 @@ class Hosts:
         self.paths: dict[tuple[str, str], int] = {}  # that are dead, and when that was found
         self.explained: set[int] = set()  # incidents that a diagnosis put down to a host or a path
         self.outages = Outages()
-        self.untried: set[str] = set()  # that have returned to the pool, and run no ranks since
+        # Hosts that have returned to the pool and run no ranks since, and from which incidents.
+        self.untried: dict[str, set[int | None]] = {}
         self.halted: dict[str, int] = {}  # holder -> the incident whose plan waits for its tests
         self._wishes: dict[str, Wanted] = {}  # for the tests that no reason makes a host wait for
         self._echoes_to_ns: dict[str, int] = {}  # the part of `echoed` that dead GPUs explain
@@ -170,11 +171,11 @@ class Hosts:
     def suspect(self, record: records.Suspect, verdict: Verdict, wall_ns: int) -> None:
         closing = Closing(record.incident, "confirmed", "", record.aside)
         self.standings.close(closing, verdict, wall_ns, self._index)
-        self.halted.update(dict.fromkeys(record.aside, record.incident))
+        self.halted.update(dict.fromkeys((*record.aside, *record.doubted), record.incident))
 
     def place(self, holders: Collection[str]) -> None:
         """These are to start ranks now. An operator who asked for a test is not kept waiting."""
-        self.untried.difference_update(holders)
+        self.untried = {host: each for host, each in self.untried.items() if host not in holders}
         self._forget_wishes([h for h, w in self._wishes.items() if w.requested and h in holders])
 
     def settle(self, holders: Container[str], oldest_ns: int) -> None:
@@ -244,9 +245,9 @@ class Hosts:
                 self._bring_back(host, FENCED, wall_ns)
 
     def _bring_back(self, host: str, standings: Collection[str], wall_ns: int) -> None:
+        self.untried[host] = {each.incident for each in self.standings.behind(host, standings)}
         self.standings.bring_back(host, standings, wall_ns)
         self.outages.end([host])
-        self.untried.add(host)
 
     def _begin(self, job: Job) -> None:
         self.known = {host: None for host in job.hosts + job.spares if host not in self.removed}

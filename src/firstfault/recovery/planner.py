@@ -100,8 +100,9 @@ class Planner:
         self.for_failure()
         for closing in self.closings() if self._lacks_hosts else ():
             aside = {h: why for h, why in closing.aside.items() if why.standing == "suspect"}
-            if aside and any(map(has_record, self._verdicts[closing.incident].findings)):
-                return Suspect(closing.incident, aside)
+            has_died = any(map(has_record, self._verdicts[closing.incident].findings))
+            if has_died and (aside or self._doubted()):
+                return Suspect(closing.incident, aside, tuple(self._doubted()))
         return None
 
     def for_eviction(self, hosts: Collection[str], reason: str) -> Plan | Hold | None:
@@ -263,11 +264,13 @@ class Planner:
         replicas = set(range(job.dp))
         needed = job.min_replicas if job.elastic else job.dp
         barred = self._barred
+        untestable = () if any(map(has_record, self._findings)) else self._doubted()
         # An agent that is not heard starts no rank, and every other rank would wait for it.
         for unheard, spared in (
             (self._supply.unreachable, set()),
             ((), set()),
             ((), self._worth_another_try()),
+            ((), self._worth_another_try().union(untestable)),
         ):
             self._barred = barred.union(unheard) - spared
             placement = self._placement(replicas)
@@ -284,6 +287,16 @@ class Planner:
         self._replace_doubtful(placement, list(placement.holders))
         self._spared |= spared & placement.hosts()
         return self._plan(placement, replicas, trigger, f"{_WHY[escalation]}: {reason}", escalation)
+
+    def _doubted(self) -> list[str]:
+        """Holders that still run ranks, and are out only for a fatal line that may be old."""
+        state, worse = self._state, self._roots.union(self._supply.unfit)
+        return [
+            host
+            for host in state.aside
+            if state.runs_ranks(host) and host not in worse
+            if all(each.kind == "doubt" for each in state.standings.reasons[host] if each.aside)
+        ]
 
     def _worth_another_try(self) -> set[str]:
         """Hosts that only hung, or are back. If the job needs them, a strike is enough."""

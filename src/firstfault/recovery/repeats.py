@@ -44,12 +44,13 @@ def in_doubt(summary: str, incident: int) -> Aside:
 def after_the_tests(state: JobState, wall_ns: int) -> Close | None:
     """For a host that has passed its diagnosis. If a plan takes it first, it gets another try."""
     oldest_ns = wall_ns - int(state.job.policy.strike_age_s * 1e9)
-    for host in sorted(state.hosts.untried.difference(state.aside)):
+    for host in sorted(state.hosts.untried.keys() - state.aside.keys()):
         if len(state.standings.of(host, "origin")) < 2:
             continue
         counted = dict(origins(state, host, oldest_ns))
-        suspects = counted.pop(number := max(counted, default=0), set())
-        if any(earlier & suspects == {host} for earlier in counted.values()):
+        latest = counted.keys() & state.hosts.untried[host]  # one trouble can have two verdicts
+        suspects = counted.get(number := max(latest, default=0), set())
+        if any(counted[earlier] & suspects == {host} for earlier in counted.keys() - latest):
             incident = state.incidents.peek(number - 1)
             if was := incident.closing:
                 aside = {host: in_doubt(incident.verdict.summary, number)}
