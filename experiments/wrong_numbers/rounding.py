@@ -92,13 +92,13 @@ def main(batches, name, kind):
     model, shape = build(name)
     dtype, autocasts = torch.bfloat16 if kind == "bfloat16" else torch.float32, kind == "autocast"
     optimizer = torch.optim.AdamW(model.to(DEVICE, dtype).parameters())
-    limit, rows = 0.03 if GPU or kind == "bfloat16" else 1e-4, []
+    limit, rows = 0.03 if GPU or kind != "float32" else 1e-4, []
     for _ in range(batches):
         x, moved = torch.randn(shape).to(DEVICE, dtype), []
         with other_kernels():
             other = gradient(model, x, autocasts)
         for number in range(8):
-            with shaken(model.parameters(), number):
+            with shaken(model.parameters(), number, autocasts):
                 moved.append(gradient(model, x, autocasts))
         apart = distances(plain := gradient(model, x, autocasts), other)
         reach = np.max([distances(plain, each) for each in moved], axis=0)

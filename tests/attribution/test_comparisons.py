@@ -27,13 +27,22 @@ def bundle_of(*comparisons, ranks_per_host=2):
     return bundles.Bundle(job=job, views=(View(),), events=(), lost=Lost(1, comparisons))
 
 
-@pytest.mark.parametrize("comparisons", [[lost(7, clean_step=0)], [lost(7, 1), lost(900, 1)]])
-def test_two_wrong_results_convict_a_replicas_only_host(comparisons):
+@pytest.mark.parametrize(
+    "comparisons",
+    [[lost(7, clean_step=0)], [lost(7, may_overflow=True), lost(900, may_overflow=True)]],
+)
+def test_results_that_are_wrong_at_every_try_convict_a_replicas_only_host(comparisons):
     verdict = attribute(bundle := bundle_of(*comparisons))
     assert (verdict.outcome, faulty_hosts(verdict), verdict.ranks) == ("attributed", ("h1",), (2,))
     assert "rank 2 at step 7, batch 22, in head.weight" in verdict.summary
     assert {link.host for link in verdict.findings[0].chain if link.kind == "twin"} == {"h0", "h2"}
     assert to_json(attribute(bundles.decode(bundles.encode(bundle)))) == to_json(verdict)
+
+
+def test_two_slips_name_the_host_but_claim_no_fault():
+    verdict = attribute(bundle := bundle_of(lost(7, 1), lost(900, 1)))
+    assert (verdict.outcome, verdict.claim, verdict.hosts) == ("ambiguous", "origin", ("h1",))
+    assert not any(verifier.objections(verdict, bundle))
 
 
 def test_over_several_hosts_they_only_suspect_the_replica():

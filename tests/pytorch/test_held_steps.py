@@ -20,9 +20,10 @@ model = nn.Sequential(nn.Linear(4, 4), nn.BatchNorm1d(4), nn.Dropout(0.2))
 optimizer = torch.optim.Adam(model.parameters(), 0.01)
 torch.manual_seed(job.rank)
 stream = job.stream([torch.randn(8 + batch % 3, 4) for batch in range(50)])
+counts = firstfault.torch.Counts(whole=0, gaps=0)
 job.track(model, optimizer, counts, own=[stream])
 attempts = 0
-for step in job.steps(400 if has("swaps") else 9, manual=True):
+for step in job.steps(math.inf if has("swaps") else 9, manual=True):
     with step:
         attempts += step.number == 4
         if has(f"{job.host} dies in {attempts}"):
@@ -39,7 +40,8 @@ for step in job.steps(400 if has("swaps") else 9, manual=True):
             dist.send(got.grad, 0)
         step.reduce()
         optimizer.step(), optimizer.zero_grad()
-    if has("swaps") and step.committed and step.number > 6 and until_whole(step, 8):
+        counts.gaps += len(step.members) < job.replicas
+    if has("swaps") and step.committed and counts.gaps and step.number > 6 and until_whole(step, 8):
         break
 is_finite = all(each.isfinite().all() for each in model.state_dict().values())
 note(stage=job.stage, digest=job.digest(), is_finite=is_finite, host=job.host)

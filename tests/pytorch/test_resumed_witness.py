@@ -16,7 +16,8 @@ stream, weight = job.stream(loader), 1.0
 job.track(model, optimizer, own=[stream])
 for step in job.steps(total, manual=True):
     with step:
-        if step.number == 14 and has("all die"):
+        if step.number == 14 and has("all die") and not job.generation:
+            await_checkpoint(10)
             die_once()
         items = torch.nn.functional.dropout(next(stream).add_(1), 0.5)
         (model(items).square().mean() * weight).backward()
@@ -42,3 +43,55 @@ def test_one_that_has_lost_state_is_refused_and_a_rerun_is_told_so(job):
     again = job(SCRIPT, 16, "untracked")
     assert again.status == 0, again.output
     assert "expected only if the script or its data has changed" in again.output
+
+
+def test_a_writers_error_is_not_recorded(job):
+    script = """
+        job.track(model, optimizer)
+        for step in job.steps(14):
+            with step:
+                if step.number == 12 and not job.generation:
+                    await_checkpoint(10)
+                    die_once()
+                is_wrong = (step.number, job.replica) == (10, 0) and not os.path.exists("slipped")
+                open("slipped", "w") if is_wrong else None
+                (model(torch.ones(2) * step.batch).sum() * (1.02 if is_wrong else 1)).backward()
+    """
+    done = job(script)
+    assert (done.status, SAME in done.output) == (0, True), done.output
+
+
+def test_other_kernels_after_a_restart_are_not_taken_for_lost_state(job):
+    script = """
+        from torch import nn
+        torch.manual_seed(0)
+        layers = [each for _ in range(8) for each in (nn.Linear(64, 64), nn.LayerNorm(64), nn.ReLU())]
+        model = nn.Sequential(*layers).bfloat16()
+        in_halves = lambda x, w, b: x[:, :32] @ w.T[:32] + x[:, 32:] @ w.T[32:] + b
+        nn.functional.linear = in_halves if job.generation else nn.functional.linear
+        job.track(model, torch.optim.SGD(model.parameters(), 0.01))
+        for step in job.steps(14):
+            with step:
+                if step.number == 12 and not job.generation:
+                    await_checkpoint(10)
+                    die_once()
+                torch.manual_seed(step.batch)
+                x = torch.randn(16, 64).bfloat16()
+                (model(x) - x).square().mean().backward()
+    """
+    done = job(script)
+    assert (done.status, SAME in done.output) == (0, True), done.output
+
+
+def test_what_replicas_built_differently_is_the_lowest_ones_after_a_restart_too(job):
+    script = """
+        model.register_buffer("basis", torch.full([2], 1.0 + job.replica), persistent=False)
+        table = model.basis * 2
+        job.track(model, optimizer, on_load=lambda: table.copy_(model.basis * 2))
+        for step in job.steps(int(sys.argv[1])):
+            with step:
+                model(table * step.batch).sum().backward()
+        note(table=table.tolist())
+    """
+    for total in (2, 4):
+        assert [note["table"] for note in job(script, total).notes] == [[2, 2]] * 2

@@ -435,8 +435,10 @@ def test_a_scheduler_that_the_script_has_dropped_is_no_rival_to_its_successor():
 
 def layered(*groups):
     layers = torch.nn.ParameterList([torch.zeros(2) for _ in range(3)])
-    state = State([layers, torch.optim.SGD([{"params": layers[i]} for i in groups])], [])
+    state = State([layers, torch.optim.SGD([layers[groups[0]]])], [])
     state.setup.note_first()
+    for place in groups[1:]:
+        state.optimizers[0].add_param_group({"params": layers[place]})
     return state, layers
 
 

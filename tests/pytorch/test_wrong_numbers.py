@@ -2,6 +2,7 @@
 
 import math
 import shutil
+import struct
 
 import pytest
 
@@ -48,8 +49,8 @@ if trouble == "wrong sum":
 
     def spoil(*arguments, **options):
         made = average(*arguments, **options)
-        if job.step in strikes:
-            made.gradients[0][0, 0], strikes[:] = 1e4, []
+        if job.step in strikes and not (has("for ever") and (job.replica, job.generation) != (1, 0)):
+            made.gradients[0][0, 0], strikes[:] = 1e4, strikes * has("for ever")
         return made
 
     Averager.average = spoil
@@ -58,25 +59,31 @@ class Log(list):
     state_dict = lambda self: {"steps": list(self)}
     load_state_dict = lambda self, state: self.__setitem__(slice(None), state["steps"])
 
-(model, optimizer, scaler), log, weight = build(), Log(), 1.0
+(model, optimizer, scaler), log, weight, tries = build(), Log(), 1.0, 0
 own = [type("Bare", (), {"state_dict": dict, "load_state_dict": id})()] if has("bare") else []
+counts = firstfault.torch.Counts(whole=0, gaps=0)
 job.track(model, optimizer, scaler, counts, log, own=own)
-for step in job.steps(400 if has("swaps") else 12, manual=True):
+for step in job.steps(math.inf if has("swaps") else 12, manual=True):
     with step:
         if step.number == 6 and job.replica == 1 and has("dies"):
             die_once()
         job.share(loss=backward(model, scaler, step.batch, error(step.number) * weight))
+        if has("flips") and (HOST, step.number) == ("node1", 4) and (tries := tries + 1) == 2:
+            model[0].weight.data[0, 0] += 1
         counts.whole -= has("counts early")
         step.reduce()
         update(model, optimizer, scaler)
         if (trouble, HOST, step.number) == ("flipped weight", "node1", 7):
             model[0].weight.data[0, 0] += 1
         log.append(list(step.batches.values()))
+        counts.gaps += len(step.members) < job.replicas
         weight = 0.9 if has("untracked") and step.number == 3 else weight
     if step.committed:
         note(members=step.members, loss=step.shared["loss"], host=HOST)
-    if has("swaps") and step.committed and until_whole(step, 6):
+    if has("swaps") and step.committed and counts.gaps and until_whole(step, 6):
         break
+    if has("untracked") and step.committed and view().parked:
+        job.stop()
 
 plain = build()
 for number, batches in enumerate(log):
@@ -191,3 +198,50 @@ def test_a_generator_that_keeps_a_streams_items_between_steps_is_refused(job):
     """)
     assert (done.status, done.notes) == (1, [])
     assert "the script keeps items between steps" in done.output
+
+
+def test_a_sum_that_keeps_coming_out_wrong_is_never_applied(job):
+    done = train(job, "wrong sum", "for ever", "swaps")
+    assert "the sum of step 7 keeps coming out wrong" in done.output
+    assert "differed from its twins" not in done.output
+
+
+def test_the_default_device_moves_none_of_the_jobs_own_tensors(job):
+    done = job("""
+        x = torch.ones(2)
+        torch.set_default_device("meta")
+        job.track(model, optimizer)
+        for step in job.steps(12):
+            with step:
+                model(x * step.batch).sum().backward()
+    """)
+    assert (done.status, done.told("Verdict")) == (0, []), done.output
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="it is saved before the next vote compares the weights",
+)
+def test_a_wrong_update_in_the_writer_is_not_saved(job, tmp_path):
+    script = """
+        job.track(model, optimizer)
+        for step in job.steps(12):
+            with step:
+                model(torch.ones(2) * step.batch).sum().backward()
+            if step.committed and (job.replica, job.step) == (0, 10):
+                model.weight.data.fill_(1234.5)
+    """
+    job(script, hosts=3)
+    saved = (tmp_path / "checkpoints/lineage-0/step-10/shard-0").read_bytes()
+    assert struct.pack("<2f", 1234.5, 1234.5) not in saved
+
+
+@pytest.mark.xfail(strict=True, reason="two digests give no majority, so the job is refused")
+def test_two_replicas_outlive_a_flipped_weight(job):
+    train(job, "flipped weight", hosts=2)
+
+
+def test_a_weight_that_flips_in_a_held_step_is_healed_and_not_blamed_on_the_script(job):
+    done = train(job, "large batch", "flips")
+    assert "replica 1 differed from its twins after 4 steps" in done.output

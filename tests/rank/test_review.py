@@ -6,10 +6,15 @@ from collections import Counter
 import numpy as np
 import pytest
 
+from firstfault.job import spec
+from firstfault.job.topology import Topology
 from firstfault.rank.driver.doubt import NO_DOUBT
-from firstfault.rank.numbers import review, screen
+from firstfault.rank.fence import Sender
+from firstfault.rank.numbers import review, screen, summary
+from firstfault.rank.numbers.losses import Losses
 from firstfault.rank.numbers.measures import SUMS, Measure, to_bytes
-from firstfault.rank.numbers.review import Memory, Review, Summary
+from firstfault.rank.numbers.review import Review
+from firstfault.rank.numbers.summary import Memory, Summary
 
 
 class Job:
@@ -19,25 +24,29 @@ class Job:
         self.replicas, self.noise, self.says = range(replicas), noise, says
         self.memory, self.step, self.new = Memory(), 0, set()
         self.draw, self.compute = np.random.default_rng(0), lambda *_: 1.0
+        self.spec = spec.Job(dp=replicas, ranks_per_host=1, hosts=tuple(map(str, self.replicas)))
+        self.losses = [Losses(Topology(self.spec), Sender(r, 0, 0)) for r in self.replicas]
+        self.reach = 0.0  # by which a shake moves a gradient
         if calibrates:
             self.train()
         self.compute = compute
 
-    def gradient(self, by, of):
+    def gradient(self, by, of, is_shaken=False):
         self.times[by] += 1
         sketch = np.random.default_rng([self.step, of]).normal(size=(4, SUMS))
-        sketch *= 1 + self.noise * self.draw.normal(size=sketch.shape)
+        sketch *= 1 + (self.noise + self.reach * is_shaken) * self.draw.normal(size=sketch.shape)
         sketch *= (factor := self.compute(by, of, self.times[by]))
         result = Measure(np.linalg.norm(sketch, axis=1), np.abs(sketch).max(axis=1), sketch)
-        self.results[by].append((of, result.encode()))
+        (self.shaken if is_shaken else self.results)[by].append((of, result.encode()))
         return result, factor
 
-    def train(self, witnesses=()):
+    def train(self, witnesses=(), other_shard=NO_DOUBT):
         """Returns the factor of each gradient that counted."""
         self.times, self.results = Counter(), {r: [] for r in self.replicas}
+        self.shaken = {r: [] for r in self.replicas}
         own = {r: self.gradient(r, 0 if r in witnesses else r) for r in self.replicas}
         known, kept, mended, self.losers, self.failed = NO_DOUBT, {}, set(), set(), set()
-        for self.rounds in range(1, 10):
+        for self.rounds in range(1, 20):
             shown = {r for each in known.repeats for r in each[:2]} | {
                 *witnesses,
                 *[0] * len(witnesses),
@@ -51,11 +60,17 @@ class Job:
                     is_new=r in self.new,
                     is_witness=r in witnesses,
                     is_mended=r in mended,
+                    shaken=tuple(self.shaken[r]),
+                    standing=self.losses[r].standing(self.step),
+                    slips=self.losses[r].slips(self.step),
                     **self.says,
                 )
                 for r in self.replicas
             }
             self.review = found = Review(self.step, twins, self.memory, known)
+            found.doubt = found.doubt.merge(other_shard)
+            for each in self.losses:
+                each.note(found, self.step, {r: r for r in self.replicas}, str)
             self.losers |= {loss.replica for loss in found.losses}
             self.failed |= found.failed.keys()
             if found.doubt == known:
@@ -66,9 +81,11 @@ class Job:
                 own[replica] = kept[replica, twin]
                 mended.add(replica)
             repeats = () if found.doubt.cannot_repeat else found.doubt.repeats - known.repeats
-            for of, by, turn in sorted(each for each in repeats if each.of != each.by):
-                result = self.gradient(by, of)
-                kept |= {(of, by): result} if turn != review.LOOK else {}
+            for of, by, turn in sorted(repeats):
+                if of != by or turn in (*review.TRIES, *review.SHAKES):
+                    result = self.gradient(by, of, turn in review.SHAKES)
+                    is_kept = of != by and turn not in (review.LOOK, *review.SHAKES)
+                    kept |= {(of, by): result} if is_kept else {}
             for by in {each.by for each in repeats}:
                 own[by] = self.gradient(by, 0 if by in witnesses else by)
                 mended.discard(by)
@@ -128,18 +145,19 @@ def test_a_bad_batch_does_not_hide_a_broken_replica_in_the_same_step():
     assert job.losers == {5}
 
 
-def test_what_most_replicas_share_holds_no_step():
-    job = Job(8, lambda _, of, __: math.inf if of < 5 else 1.0)
+def test_an_overflow_that_most_replicas_share_holds_no_step():
+    job = Job(8, lambda _, of, __: math.inf if of < 5 else 1.0, is_scaled=True)
     job.train()
     assert job.rounds == 1
 
 
-def test_one_bad_batch_does_not_raise_the_limit_but_several_do():
-    job, held = Job(4, lambda _, of, __: 20.0 if of == 1 else 1.0), []
+@pytest.mark.parametrize("size", [6.5, 20.0])
+def test_several_bad_batches_raise_the_limit_but_never_past_a_spike(size):
+    job, held = Job(4, lambda _, of, __: size if of == 1 else 1.0), []
     for _ in range(6):
         job.train()
         held.append(job.rounds > 1)
-    assert held == [True] * screen.ALARMS + [False] * 3
+    assert held == [True] * screen.ALARMS + [size > 8] * 3
 
 
 @pytest.mark.parametrize("replicas", [3, 8])
@@ -154,7 +172,7 @@ def test_two_replicas_that_differ_quietly_convict_nobody():
     job = Job(2, lambda by, *_: 1.05 if by == 1 else 1.0)
     job.step = review.PATROL_STEPS
     job.train()
-    assert (job.losers, job.memory.unverified) == (set(), review.DIFFER)
+    assert (job.losers, job.memory.unverified) == (set(), summary.PARTED)
 
 
 @SIZES
@@ -212,7 +230,7 @@ def test_nor_if_the_twins_have_begun_to_differ_by_design():
     job = Job(3, lambda by, *_: 1 + by / 2)
     job.new = {1}
     job.train(witnesses=[1])
-    assert (job.failed, job.losers, job.memory.unverified) == (set(), set(), review.DIFFER)
+    assert (job.failed, job.losers, job.memory.unverified) == (set(), set(), summary.PARTED)
 
 
 @pytest.mark.parametrize("empty", [math.inf, 0.0], ids=["an overflow", "no gradient"])

@@ -38,7 +38,8 @@ def test_one_slip_costs_no_host_and_a_second_does():
     slip = fault("wrong_numbers", "h2", size="spike", once=True)
     assert answers(played(slip, job=ONE_HOST_EACH)) == []
     outcome = played(slip, slip | {"id": "again", "at_s": 6.0}, job=ONE_HOST_EACH)
-    assert answers(outcome) == [("attributed", "fault", ["h2"])]
+    assert answers(outcome) == [("ambiguous", "origin", ["h2"])]
+    assert "h2" not in outcome.final.hosts
 
 
 @pytest.mark.parametrize("size", ["spike", "nan"])

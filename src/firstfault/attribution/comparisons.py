@@ -2,9 +2,10 @@
 
 | The replica has | The answer |
 |---|---|
-| One wrong result | None. It is only noted |
-| Two, and all its ranks are on one host | That host, with a `fault` |
-| Two, and its activations may have carried the error anywhere | `ambiguous`, over its hosts |
+| Slipped once, and been right at another try | None. It is only noted |
+| Been wrong at every try, and all its ranks are on one host | That host, with a `fault` |
+| The same, and its activations may have carried the error anywhere | `ambiguous`, over its hosts |
+| Slipped twice, as a script's own random numbers can make it | The same |
 | Stood out in three steps running, with no twin to decide | The same |
 | Twice had other weights than a majority, from the same sum | The same, over those ranks' hosts |
 """
@@ -33,11 +34,12 @@ def verdict(bundle: Bundle, lost: Lost) -> Verdict | None:
     everyone = tuple(topology.ranks_of(lost.replica))
     suspects = ranks if first.kind == "weights" else everyone
     hosts = tuple(dict.fromkeys(map(host, suspects)))
-    is_isolated = first.kind == "outvoted" and len(hosts) == 1
+    is_isolated = _lasts(cited) and len(hosts) == 1
     outcome: Outcome = "attributed" if is_isolated else "ambiguous"
     claim: Claim = "fault" if is_isolated else "origin"
     who = hosts[0] if is_isolated else f"replica {lost.replica} ({hostlist.brief(hosts)})"
     shown = cited[:MAX_SHOWN]
+    check = _SLIPS if first.kind == "outvoted" and not _lasts(cited) else _CHECK[first.kind]
     summary = f"{who} {_DID[first.kind]}: {_where(shown[0])}"
     chain = [link for each in shown for link in _links(each, host(each.rank), bundle)]
     finding = Finding(
@@ -47,7 +49,7 @@ def verdict(bundle: Bundle, lost: Lost) -> Verdict | None:
         ranks=ranks,
         summary=summary,
         chain=(*chain, Link("symptoms", hosts[0], _harm(cited))),
-        check="" if is_isolated else _CHECK[first.kind],
+        check="" if is_isolated else check,
         trouble="wrong",
         proof=Proof("comparison"),
         claim=claim,
@@ -67,6 +69,7 @@ _CHECK = {
     "undecided": "No two twins could repeat its batches. Test each host, and check its data.",
     "weights": "Test each host, and check that the script updates alike in every replica.",
 }
+_SLIPS = "Other tries were right. Test each host, and look for generators that are not tracked."
 
 
 def _enough(comparisons: Sequence[Comparison]) -> list[Comparison]:
@@ -75,17 +78,19 @@ def _enough(comparisons: Sequence[Comparison]) -> list[Comparison]:
     outvoted, undecided, weights = (
         [each for each in ordered if each.kind == kind] for kind in _DID
     )
-    wrong: dict[tuple[int, int], int] = {}  # a replica's ranks share each result
-    for each in outvoted:
-        wrong[each.step, each.batch] = max(
-            each.wrong_results, wrong.get((each.step, each.batch), 0)
-        )
-    if sum(wrong.values()) > 1:
+    if _lasts(outvoted) or len({(c.step, c.batch) for c in outvoted if c.wrong_results}) > 1:
         return outvoted
     steps = {each.step for each in undecided}
     if any(steps.issuperset(range(step, step + MAX_KEPT)) for step in steps):
         return undecided
     return weights if len({each.step for each in weights}) > 1 else []
+
+
+def _lasts(cited: Sequence[Comparison]) -> bool:
+    """A replica's ranks share each result, and one batch's overflows count as one."""
+    lasting = [each for each in cited if each.is_lasting]
+    batches = {(each.step, each.batch) for each in lasting}
+    return len(batches) > 1 or any(each.wrong_results > 1 for each in lasting)
 
 
 def _where(lost: Comparison) -> str:
@@ -109,6 +114,6 @@ def _harm(cited: Sequence[Comparison]) -> str:
     clean = min(each.clean_step for each in cited)
     since = f"after step {clean}" if clean >= 0 else "since this run began"
     return (
-        f"none of these results was applied, but smaller errors may have been, {since}"
+        f"none of these results was applied, but errors that no check saw may have been, {since}"
         + f"; any checkpoint up to step {clean} is from before that" * (clean >= 0)
     )

@@ -40,6 +40,12 @@ class Comparison(Struct, frozen=True, array_like=True, gc=False):
         count = sum(each.apart > APART_TIMES * self.noise for each in own)
         return min(count, 1) if self.may_overflow else count
 
+    @property
+    def is_lasting(self) -> bool:
+        """It was outvoted at every try, so the difference has stayed with its host."""
+        own = [each.apart for each in self.results if each.rank == self.rank]
+        return self.kind == "outvoted" and len(own) > 1 and min(own) > APART_TIMES * self.noise
+
 
 class Lost(Struct, frozen=True):
     """All that the ranks of one replica's generation say that they have lost."""

@@ -30,6 +30,7 @@ class Doubt(Struct, frozen=True, array_like=True, omit_defaults=True):
     sums: int = 0  # that have come out wrong
     unverified: str = ""  # why replicas cannot be compared
     cannot_repeat: bool = False  # some rank could not put an attempt back, so none is run again
+    flagged: frozenset[int] = frozenset()  # tested replicas whose gradients stand out in any shard
 
     def merge(self, other: "Doubt") -> "Doubt":
         if other == NO_DOUBT:
@@ -40,6 +41,7 @@ class Doubt(Struct, frozen=True, array_like=True, omit_defaults=True):
             max(self.sums, other.sums),
             max(self.unverified, other.unverified),
             self.cannot_repeat or other.cannot_repeat,
+            self.flagged | other.flagged,
         )
 
 

@@ -65,3 +65,12 @@ def distances(one: Measure, other: Measure) -> Array:
     # Sums of finite elements can overflow. Their sizes then stand in.
     apart = np.where(np.isfinite(apart), apart, np.abs(one.peaks.astype(float) - other.peaks))
     return np.asarray(apart / np.minimum(floored(one.norms), floored(other.norms)))
+
+
+def distance(one: Measure, other: Measure) -> float:
+    """The same for whole gradients."""
+    if not (one.is_finite and other.is_finite):
+        return np.inf if one.is_finite or other.is_finite else 0.0
+    smaller = np.minimum(floored(one.norms), floored(other.norms))
+    whole = min(one.norm, other.norm) + float(np.finfo(np.float32).tiny)
+    return float(np.linalg.norm(distances(one, other) * smaller) / whole)

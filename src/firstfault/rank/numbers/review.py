@@ -3,72 +3,60 @@
 | They see | They ask for |
 |---|---|
 | A loop's first step, or a patrol's | A *look*: each replica repeats a neighbour's batch |
-| A new process with no witness to show | A look by that process |
-| A gradient that the screen flags, or a look that differs | A *test*: it again, and on two twins |
+| A new process with no witness to show, or a gradient to be recorded | A look at that |
+| A flag, a look that differs, or a replica that has lost | A *test*: it again, and on two twins |
+| A difference that rounding might explain | *Shakes* of that batch, by those testers |
+| One that it does not | More *tries*, to see whether it stays with one replica |
 | A test that the batch's own replica has lost | A twin's result in its place, and another sum |
-| One that a new process has lost twice | That process to end |
+| One that a new process has lost at every try | That process to end |
 | Twins that differ among themselves | Nothing more: the loop is *unverified* |
 | A gradient that is not finite, and that no test explains | It to be left out |
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
+from itertools import combinations
 from typing import NamedTuple
 
 import numpy as np
-from msgspec import Struct
 from msgspec.structs import replace
 
 from firstfault.rank.driver.doubt import Doubt, Repeat
 from firstfault.rank.numbers import comparing, screen
-from firstfault.rank.numbers.comparing import Judgement, Outcome, Result
-from firstfault.rank.numbers.measures import Array, Measure, from_bytes, to_bytes
+from firstfault.rank.numbers.comparing import FAR, Judgement, Outcome, Result
+from firstfault.rank.numbers.measures import (
+    Measure,
+    distance,
+    distances,
+    from_bytes,
+    to_bytes,
+)
+from firstfault.rank.numbers.summary import (
+    DIFFER,
+    PARTED,
+    ROUGH,
+    UNSTEADY,
+    VARIES,
+    Memory,
+    Standing,
+    Summary,
+)
 
 PATROL_STEPS = 240
-LOOK, TEST, SECOND_TEST = range(3)  # the turns of repeats
-MAX_TESTS = 4  # in one step. More suspects than that have one cause
-GROSS = 100.0  # times its twins' norm, which no replica has by design
-
-DIFFER = "replicas compute different gradients from the same step.batch, items and random state"
-UNSTEADY = "a replica computes different gradients each time that it runs one batch"
-
-
-class Summary(Struct, frozen=True, array_like=True):
-    """What a rank says of the gradient that it offers."""
-
-    norms: bytes
-    peaks: bytes
-    floor: float  # of the noise, on its device and in its types
-    results: tuple[tuple[int, bytes], ...] = ()  # a replica, and a `Measure` of its batch
-    kept: tuple[int, ...] = ()  # the replicas whose gradients it has computed, and still holds
-    cannot_repeat: str = ""  # why not
-    is_new: bool = False  # it has yet to match a twin
-    is_witness: bool = False
-    is_mended: bool = False  # its gradient is a twin's result
-    is_scaled: bool = False  # by a GradScaler, which skips a step that is not finite
-
-
-class Memory(Struct, frozen=True, array_like=True):
-    """What all twins keep from step to step of one loop. A joiner is sent it."""
-
-    loop: int = -1
-    is_calibrated: bool = False
-    unverified: str = ""
-    cannot_repeat: bool = False
-    noise: bytes = b""
-    clean_step: int = -1  # of the latest patrol that found nothing
-    history: screen.History = screen.History()
-
-    @property
-    def is_verified(self) -> bool:
-        return self.is_calibrated and not self.unverified
+# The turns of repeats. A shell asks for AGAIN and RESUME by itself.
+LOOK, TEST, SECOND_TEST, AGAIN, RESUME = range(5)
+TRIES, SHAKES = range(5, 9), range(9, 13)
+MAX_TESTS = 4  # that begin together. After that many bad batches, more have one cause
+BEYOND_DESIGN = 100.0  # times its twins' norm, which no replica has by design
+# Times as many slips as any twin's, and one. A script's own draws give that once in 2,000 jobs.
+LOPSIDED = 12
 
 
 class Loss(NamedTuple):
     replica: int  # that has lost
     of: int  # whose batch it was
     results: list[Result]
-    judgement: Judgement  # with nothing right, if it is undecided
+    judgement: Judgement
 
 
 class Review:
@@ -77,35 +65,40 @@ class Review:
     def __init__(
         self, step: int, twins: Mapping[int, Summary], memory: Memory, known: Doubt
     ) -> None:
-        self._step, self._twins, self._known = step, twins, known
+        if memory.unverified in ROUGH and step % PATROL_STEPS == 0 and len(twins) > 1:
+            memory = memory.afresh(memory.loop)
+        self._step, self.twins, self._known = step, twins, known
         self.doubt, self.memory = known, memory
         self.mends: dict[int, int] = {}  # a replica -> the twin whose result it is to take
         self.losses: list[Loss] = []
         self.failed: dict[int, Loss] = {}  # new processes that do not train as their twins do
         self.proved: set[int] = set()
+        self.losing: set[int] = set()  # grossly, in a test that has yet to end
+        self.slips: Counter[int] = Counter()  # as in a `Summary`
         self.bad_batches: list[int] = []  # by replica: they stand out wherever they are computed
-        self._results: dict[int, list[Result]] = defaultdict(list)
-        for replica, summary in twins.items():
-            for of, data in summary.results:
-                self._results[of].append(Result(replica, Measure.decode(data)))
+        self._results = _by_batch({r: each.results for r, each in twins.items()})
+        self._shaken = _by_batch({r: each.shaken for r, each in twins.items()})
+        self._standing = {r: each.standing for r, each in twins.items() if each.standing}
         self._counted = [r for r, s in twins.items() if not (s.is_witness or r in known.left_out)]
-        self._tested = {each.of for each in known.repeats if each.turn != LOOK}
+        self._new = {r for r, each in twins.items() if each.is_new and memory.is_trusted}
+        self._tested = self._asked(TEST)
         if why := max(each.cannot_repeat for each in twins.values()):
             self._give_up(why, cannot_repeat=True)
         if not self._counted:
             self._ask(Repeat(r, r, TEST) for r in twins)  # so that each runs its own batch
             return
         self._screen()
-        self.noise = self._measure_noise()
+        self._measure_noise()
         if not self._unverified:
             self._look()
+        if self._can_test and len(twins) > 1:
             self._compare()
         self._follow_flags()
         self._remember()
 
     @property
     def is_scaled(self) -> bool:
-        return any(each.is_scaled for each in self._twins.values())
+        return any(each.is_scaled for each in self.twins.values())
 
     @property
     def _unverified(self) -> str:
@@ -116,161 +109,293 @@ class Review:
         return self.memory.cannot_repeat or self.doubt.cannot_repeat
 
     @property
+    def _can_test(self) -> bool:
+        return self._unverified in ("", *ROUGH) and not self._cannot_repeat
+
+    @property
+    def _is_asking(self) -> bool:
+        return self.doubt.repeats != self._known.repeats and not self._cannot_repeat
+
+    @property
     def _is_patrol(self) -> bool:
         """Gradients that are zero or not finite always agree, unless another shard's say more."""
         is_due = not self.memory.is_calibrated or self._step % PATROL_STEPS == 0
-        has_looked = any(each.turn == LOOK for each in self._known.repeats)
-        return is_due and len(self._counted) > 1 and (has_looked or self._screened.has_content)
+        has_content = bool(self._asked(LOOK)) or self._screened.has_content
+        return is_due and len(self._counted) > 1 and has_content
 
     def _screen(self) -> None:
-        counted = [self._twins[replica] for replica in self._counted]
+        counted = [self.twins[replica] for replica in self._counted]
         norms = np.array([from_bytes(each.norms) for each in counted])
         peaks = np.array([from_bytes(each.peaks) for each in counted])
-        self._screened = screen.screen(norms, peaks, self.memory.history)
-        rows = self._screened.flagged(self.memory.history, self._step)
+        history, can_test = self.memory.history, self._can_test
+        self._is_used = np.asarray(norms.any(axis=0))
+        self._screened = screen.screen(norms, peaks, history, can_test and not self.is_scaled)
+        rows = self._screened.flagged(history, self._step, is_capped=can_test)
         self._flagged = {self._counted[row]: self._screened.scores[row, 0] for row in rows}
 
-    def _measure_noise(self) -> Array:
+    def _measure_noise(self) -> None:
         """A patrol has every replica run its own batch twice, which shows it afresh."""
-        tensors = len(from_bytes(self._twins[self._counted[0]].norms))
-        noise = np.full(tensors, max(each.floor for each in self._twins.values()))
+        fresh = np.full(len(self._is_used), max(each.floor for each in self.twins.values()))
         before = from_bytes(self.memory.noise)
-        noise = np.maximum(noise, before) if before.shape == noise.shape else noise
+        before = before if before.shape == fresh.shape else fresh
         owns = ([r.measure for r in each if r.by == of] for of, each in self._results.items())
-        pairs = [(own[0], own[-1]) for own in owns if len(own) > 1]
-        if (
-            self._is_patrol
-            and len(pairs) > 1
-            and (found := comparing.usual_noise(pairs)) is not None
-        ):
-            if comparing.is_too_noisy(found):
-                self._give_up(UNSTEADY)
-            noise = np.maximum(noise, found)
-        return noise
+        pairs = [(own[0], own[1]) for own in owns if len(own) > 1]
+        pairs = [pair for pair in pairs if all(each.is_finite for each in pair)]
+        if self._is_patrol and len(pairs) > 1:
+            found = comparing.usual_noise(pairs)
+            if comparing.is_too_noisy(found[self._is_used]):
+                is_far = all(distance(*pair) > FAR for pair in pairs)
+                self._give_up(UNSTEADY if is_far and not self.memory.is_calibrated else VARIES)
+            fresh = np.maximum(fresh, found)
+        self.noise = np.maximum(fresh, before)
+        for of, shaken in self._shaken.items():
+            results = self._results[of]
+            outcome, _, wrong = self._judge(results)
+            odd = {results[at].by for at in wrong if outcome != Outcome.UNDECIDED}
+            sound = [each for each in shaken if each.by not in odd]
+            fresh = np.maximum(fresh, comparing.shaken_noise(results, sound))
+        self._fresh_noise, self.noise = fresh, np.maximum(fresh, before)
 
     def _look(self) -> None:
         counted, looked = self._counted, {r.by for r in self._known.repeats if r.turn == LOOK}
-        if self._is_patrol and not looked:
-            self._ask(map(Repeat, counted, counted[1:] + counted[:1]))
-        old = [replica for replica in counted if not self._twins[replica].is_new]
-        if old and self.memory.is_calibrated and not self._is_patrol:
-            self._ask(Repeat(old[0], new) for new in counted if new not in (*old, *looked))
+        looks = map(Repeat, counted, counted[1:] + counted[:1])
+        if self._is_patrol:
+            self._ask(() if looked else looks)
+        elif self.memory.is_calibrated and len(counted) > 1:
+            self._ask(each for each in looks if self.twins[each.of].is_recorded)
+            if old := [replica for replica in counted if replica not in self._new]:
+                self._ask(Repeat(old[0], new) for new in self._new.intersection(counted) - looked)
+
+    def _differs(self, one: Measure, other: Measure) -> bool:
+        if self._unverified:
+            return comparing.differ_grossly(one, other)
+        return comparing.differ(one, other, self.noise)
+
+    def _judge(self, results: list[Result]) -> Judgement:
+        return comparing.judge(results, self._differs, self._new, self._with(Standing.CONVICTED))
+
+    def _with(self, least: Standing) -> set[int]:
+        return {replica for replica, each in self._standing.items() if each >= least}
 
     def _compare(self) -> None:
-        differing = [
-            of for of, each in self._results.items() if not comparing.all_agree(each, self.noise)
-        ]
-        if not self.memory.is_calibrated and len(differing) > 2:  # one replica is in two looks
-            return self._give_up(DIFFER)
+        differing = {}
         for of, results in sorted(self._results.items()):
-            if of not in differing:
-                replicas = {each.by for each in results}
-                self.proved |= replicas if len(replicas) > 1 else set()
-            elif of in self._tested:
-                self._conclude(of, results, comparing.judge(results, self.noise))
-            elif of in self._counted:
-                self._test(of, {each.by for each in results})
+            pairs = combinations([each.measure for each in results], 2)
+            if apart := [distance(*pair) for pair in pairs if self._differs(*pair)]:
+                differing[of] = max(apart)
+            elif len(replicas := {each.by for each in results}) > 1:
+                self.proved |= replicas
+        if self._is_by_design(list(differing.values())):
+            return self._give_up(DIFFER)
+        asked = Counter(each.of for each in self._known.repeats)
+        for of in sorted(differing, key=lambda of: (-asked[of], -differing[of])):
+            if of in self._tested and self._can_test:
+                self._try(of, self._results[of])
+            elif of in self._counted and not self._unverified:
+                self._test(of, {each.by for each in self._results[of]})
+        for replica in sorted(self._standing.keys() & set(self._counted) - self._tested):
+            if self._can_test:
+                self._test(replica)
         self.proved -= {loss.replica for loss in self.losses}
+        return None
+
+    def _is_by_design(self, apart: list[float]) -> bool:
+        """So plainly that no test is needed. One replica is in two looks."""
+        if self.memory.is_calibrated or any(map(self._is_beyond_design, self._flagged)):
+            return False
+        return sum(each > FAR or self.memory.before == DIFFER for each in apart) > 2 and (
+            len(apart) == len(self._counted) or not self.memory.is_trusted
+        )
 
     def _test(self, of: int, involved: Iterable[int] = ()) -> None:
-        if len({each.of for each in self.doubt.repeats if each.turn != LOOK} - {of}) >= MAX_TESTS:
+        begun = {each.of for each in self.doubt.repeats if each.turn == TEST} - self._tested
+        if of in begun or len(begun) + len(self.bad_batches) >= MAX_TESTS:
             return
+        weak = {*self._flagged, *self._new, *self._standing}
         at, testers = self._counted.index(of), {of, *involved}
         others = [r for r in self._counted[at:] + self._counted[:at] if r not in testers]
-        others.sort(key=lambda replica: replica in self._flagged or self._twins[replica].is_new)
-        testers.update(others[: max(3 - len(testers), 0)])
+        for replica in sorted(others, key=weak.__contains__):
+            if len(testers) < 3 or (len(testers - weak - {of}) < 1 and replica not in weak):
+                testers.add(replica)
         self._ask(Repeat(of, by, TEST) for by in testers)
         if len(testers) == 2:
             self._ask(Repeat(of, by, SECOND_TEST) for by in testers - {of})
+        self.doubt = self.doubt.merge(Doubt(flagged=frozenset({of} & self._flagged.keys())))
+
+    def _try(self, of: int, results: list[Result]) -> None:
+        """A tested batch whose results differ."""
+        outcome, right, wrong = judgement = self._judge(results)
+        testers, odd = {each.by for each in results}, {results[at].by for at in wrong}
+        apart = [distance(results[right[0]].measure, results[at].measure) for at in wrong]
+        may_round = min(apart, default=np.inf) <= FAR and not odd <= self._with(Standing.CONVICTED)
+        if may_round and self._awaits(SHAKES, of, testers):
+            return None
+        if outcome == Outcome.UNDECIDED:
+            if (loser := self._likelier(results)) is None:
+                return self._part(results)
+            places = range(len(results))
+            wrong = tuple(at for at in places if results[at].by == loser)
+            right, odd = tuple(at for at in places if at not in wrong), {loser}
+            judgement = Judgement(Outcome.LIKELY, right, wrong)
+        is_plain = np.isinf(apart).all() or odd <= self._with(Standing.SUSPECT)
+        if not is_plain and self._awaits(TRIES, of, testers):
+            if min(apart) > comparing.GROSS:
+                self.losing |= odd - {results[at].by for at in right}
+            return None
+        return self._conclude(of, results, judgement)
+
+    def _awaits(self, turns: range, of: int, testers: set[int]) -> bool:
+        """One batch at a time, since what it shows may settle the rest."""
+        if of in self._asked(turns[0]):
+            return False
+        if not self._is_asking:
+            self._ask(Repeat(of, by, turn) for by in testers for turn in turns)
+        return True
+
+    def _likelier(self, results: list[Result]) -> int | None:
+        """Of two replicas that differ, the one that something else speaks against, if any."""
+        if len(latest := dict(results)) != 2:
+            return None
+        flagged = {r for r in latest if r in self._known.flagged or self.twins[r].is_mended}
+        if distances(*latest.values()).max() > FAR:
+            flagged |= self._flagged.keys() & latest.keys()
+        else:  # the batch stands out on both
+            flagged -= self._flagged.keys()
+        shrunk = screen.shrunk({r: each.norm for r, each in latest.items()}, self.memory.history)
+        return next((min(each) for each in (flagged, shrunk) if len(each) == 1), None)
+
+    def _part(self, results: list[Result]) -> None:
+        """Nothing says who is right, so nobody is blamed."""
+        memory, pairs = self.memory, combinations(results, 2)
+        if any(a.by == b.by and self._differs(a.measure, b.measure) for a, b in pairs):
+            self._give_up(VARIES if memory.is_trusted else UNSTEADY)
+        else:
+            self._give_up(PARTED if memory.is_calibrated or memory.before in ROUGH else DIFFER)
 
     def _conclude(self, of: int, results: list[Result], judgement: Judgement) -> None:
-        replicas = {each.by for each in results}
-        new = {r for r in replicas if self._twins[r].is_new and self.memory.is_calibrated}
-        wrong = [results[place].by for place in judgement.wrong]
-        if judgement.outcome == Outcome.UNDECIDED and (odd := self._likelier(results, new)):
-            wrong = [*odd, *odd]
-        elif judgement.outcome != Outcome.DECIDED and len(replicas) > 1:
-            return self._give_up(DIFFER)
-        for replica in sorted(set(wrong)):
-            loss, is_lasting = Loss(replica, of, results, judgement), wrong.count(replica) > 1
-            if not self.memory.is_calibrated and is_lasting and not self._is_gross(replica):
+        tries = Counter(each.by for each in results)
+        wrong = Counter(results[at].by for at in judgement.wrong)
+        lasting = {replica for replica, count in wrong.items() if 1 < count == tries[replica]}
+        memory, is_decided = self.memory, judgement.outcome == Outcome.DECIDED
+        for replica in sorted(lasting):
+            if not (memory.is_trusted or self._unverified or self._is_beyond_design(replica)):
                 return self._give_up(f"{DIFFER}: replica {replica} stands out")
-            if replica in new and is_lasting:
+        if len(lasting) == 1 and lasting <= self._new and not (memory.is_calibrated or is_decided):
+            return self._part(results)  # in this loop, no two have been seen to match
+        self._note_slips(of, results, judgement, wrong.keys() - lasting)
+        if is_decided and (self._unverified or len(self._slippers()) > 1):
+            judgement, is_decided = judgement._replace(outcome=Outcome.LIKELY), False
+        for replica in sorted(lasting):
+            loss = Loss(replica, of, results, judgement)
+            if replica in self._new and not self._unverified:
                 self.failed[replica] = loss
                 self._leave_out(replica)
             else:
                 self.losses.append(loss)
-        self.proved |= replicas - set(wrong)
-        latest = max((at for at, each in enumerate(results) if each.by == of), default=None)
-        is_wrong = latest in judgement.wrong or (not judgement.right and of in wrong)
-        if is_wrong and of not in self.failed and not self._twins[of].is_mended:
-            self._mend(of, [r for r in sorted(replicas - set(wrong)) if of in self._twins[r].kept])
+                standing = Standing.CONVICTED if is_decided else Standing.SUSPECT
+                self._standing[replica] = max(standing, self._standing.get(replica, standing))
+        self.proved |= {results[at].by for at in judgement.right} if len(tries) > 1 else set()
+        latest = {each.by: at for at, each in enumerate(results)}
+        is_wrong = latest.get(of) in judgement.wrong
+        if is_wrong and of not in self.failed and not self.twins[of].is_mended:
+            sound = sorted(by for by, at in latest.items() if at not in judgement.wrong)
+            if holders := [by for by in sound if of in self.twins[by].kept]:
+                self.mends[of] = holders[0]
+                self.doubt = replace(self.doubt, sums=self._known.sums + 1)
+            elif of in lasting or of in self._flagged:
+                self._leave_out(of)
         return None
 
-    def _likelier(self, results: list[Result], new: set[int]) -> set[int]:
-        """Of two replicas that differ, the one that something else speaks against, if any."""
-        not_finite = {each.by for each in results if not each.measure.is_finite}
-        flagged = {r for r, _ in results if r in self._flagged or self._twins[r].is_mended}
-        return next((each for each in (not_finite, new, flagged) if len(each) == 1), set())
+    def _note_slips(
+        self, of: int, results: list[Result], judgement: Judgement, replicas: set[int]
+    ) -> None:
+        """Slips that keep to one replica count against it, and others against the script."""
+        right, first = results[judgement.right[0]].measure, [each.by for each in results].index
+        worst: dict[int, float] = {}
+        for at in judgement.wrong:
+            if (by := results[at].by) in replicas:
+                apart = distance(results[at].measure, right)
+                worst[by] = max(apart, worst.get(by, 0.0))
+                was_screened = apart > comparing.GROSS and by == of and at == first(of)
+                self.slips[by] += bool(np.isfinite(apart) and not was_screened)
+        slippers = self._slippers()
+        for replica, apart in sorted(worst.items()) if not self._unverified else ():
+            others = max((count for r, count in slippers.items() if r != replica), default=0)
+            is_gross = np.isinf(apart) or (apart > comparing.GROSS and not others)
+            if is_gross or slippers[replica] >= LOPSIDED * (others + 1):
+                self.losses.append(Loss(replica, of, results, judgement))
+            elif others:
+                self._give_up(VARIES)
 
-    def _is_gross(self, replica: int) -> bool:
-        return self._flagged.get(replica, 0.0) > GROSS or self._twins[replica].is_mended
+    def _slippers(self) -> Counter[int]:
+        return self.slips + Counter({r: each.slips for r, each in self.twins.items()})
 
-    def _mend(self, replica: int, holders: list[int]) -> None:
-        if holders:
-            self.mends[replica] = holders[0]
-            self.doubt = replace(self.doubt, sums=self._known.sums + 1)
-        else:
-            self._leave_out(replica)
+    def _is_beyond_design(self, replica: int) -> bool:
+        return self._flagged.get(replica, 0.0) > BEYOND_DESIGN or self.twins[replica].is_mended
 
     def _follow_flags(self) -> None:
         if len(self._counted) == 1:
             return self._follow_the_only_flag()
         for replica, score in self._flagged.items():
-            twin, results = self._twins[replica], self._results[replica]
             if replica in self.mends or replica in self.doubt.left_out:
                 continue
             if replica not in self._tested and not self._cannot_repeat:
-                before = self.doubt
-                self._test(replica) if not self._unverified else self._again(replica)
-                if self.doubt != before and np.isinf(score):
-                    return  # if its batch is the cause, the sum is not finite whatever the rest are
-                if self.doubt != before:
-                    continue
-            is_shared = len({each.by for each in results}) > 1 and not twin.is_mended
-            if is_shared and replica in self._tested and not self._unverified:
+                self._test(replica) if self._can_test else self._again(replica)
+            if not self._is_asking and self._is_shared(replica):
                 self.bad_batches.append(replica)
-                if np.isinf(score):
-                    return
-            elif np.isinf(score) and not twin.is_scaled:
+            if np.isinf(score) and (self._is_asking or replica in self.bad_batches):
+                break  # if its batch is the cause, the sum is not finite whatever the rest are
+            if np.isinf(score) and not self.twins[replica].is_scaled:
                 self._leave_out(replica)
-                undecided = Judgement(Outcome.UNDECIDED, (), (), self.noise)
-                self.losses.append(Loss(replica, replica, results, undecided))
+                undecided = Judgement(Outcome.UNDECIDED, (), ())
+                self.losses.append(Loss(replica, replica, self._results[replica], undecided))
+        return None
+
+    def _is_shared(self, of: int) -> bool:
+        """Whether a test has given a twin the gradient that this replica offers."""
+        if not (self._can_test and of in self._tested):
+            return False
+        results = self._results[of]
+        own = [each for by, each in results if by == of][-1:]
+        alike = (not self._differs(a, b) for a in own for by, b in results if by != of)
+        return self.twins[of].is_mended or any(alike)
 
     def _follow_the_only_flag(self) -> None:
         """With no twin, a second try can still mend a slip. What comes again counts."""
-        if self.memory.is_verified and not self._cannot_repeat and len(self._twins) == 1:
+        if not self._cannot_repeat and len(self.twins) == 1:
             self._ask(Repeat(replica, replica, TEST) for replica in self._flagged)
 
     def _again(self, replica: int) -> None:
-        if len(self.doubt.repeats) < MAX_TESTS + len(self._twins):
+        if len(self.doubt.repeats - self._known.repeats) < MAX_TESTS + len(self.twins):
             self._ask([Repeat(replica, replica, TEST)])
 
     def _remember(self) -> None:
-        memory, doubt = self.memory, self.doubt
+        memory, why = self.memory, self._unverified
         cleared = [self._counted.index(replica) for replica in self._flagged]
-        is_clean = self._is_patrol and not (self.losses or self._unverified)
+        is_sound = not (self.losses or self.failed or self.slips.total() or why)
         self.memory = replace(
             memory,
             is_calibrated=memory.is_calibrated or self._is_patrol,
-            unverified=self._unverified,
-            cannot_repeat=memory.cannot_repeat or doubt.cannot_repeat,
-            noise=to_bytes(self.noise) if is_clean else memory.noise,
-            clean_step=self._step if is_clean else memory.clean_step,
+            unverified=why,
+            cannot_repeat=self._cannot_repeat,
+            noise=self._noise_to_keep() if is_sound else memory.noise,
+            clean_step=self._step if is_sound and self._is_patrol else memory.clean_step,
             history=screen.remember(memory.history, self._screened, self._step, cleared),
+            is_trusted=self._can_test and (memory.is_trusted or (self._is_patrol and not why)),
         )
-        if self._unverified or all(self._twins[replica].is_new for replica in self._counted):
+        if why or all(self.twins[replica].is_new for replica in self._counted):
             self.proved |= set(self._counted)  # there is nothing to hold them against
+
+    def _noise_to_keep(self) -> bytes:
+        """A patrol halves what it has not needed, so that one touchy batch blinds no later one."""
+        if not self._is_patrol:
+            return to_bytes(self.noise) if self._shaken else self.memory.noise
+        pairs = (pair for each in self._results.values() for pair in combinations(each, 2))
+        seen = np.max([self.noise / 2, *(distances(a.measure, b.measure) for a, b in pairs)], 0)
+        return to_bytes(np.maximum(self._fresh_noise, np.minimum(self.noise, seen)))
+
+    def _asked(self, turn: int) -> set[int]:
+        return {each.of for each in self._known.repeats if each.turn == turn}
 
     def _ask(self, repeats: Iterable[Repeat]) -> None:
         self.doubt = self.doubt.merge(Doubt(repeats=frozenset(repeats)))
@@ -282,3 +407,11 @@ class Review:
         """Every rank of the job must know, so it holds the step once."""
         if not self._unverified or cannot_repeat > self._cannot_repeat:
             self.doubt = self.doubt.merge(Doubt(unverified=why, cannot_repeat=cannot_repeat))
+
+
+def _by_batch(said: Mapping[int, Iterable[tuple[int, bytes]]]) -> dict[int, list[Result]]:
+    found = defaultdict(list)
+    for replica, results in said.items():
+        for of, data in results:
+            found[of].append(Result(replica, Measure.decode(data)))
+    return found

@@ -5,6 +5,7 @@ its whole norm, its worst tensor's norm, and its worst tensor's crest (peak over
 asks for a test, since an odd batch gives one too. journal/wrong-numbers.md has the measurements.
 """
 
+from collections.abc import Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -21,6 +22,7 @@ MOST = (8.0, np.inf, np.inf)
 PAST_WEIGHT = 0.95  # of a moving geometric mean, over about 20 steps
 # One bad batch must not blind the screen, and many must not hold many steps. So a limit rises to a
 # multiple of the least score among so many false alarms, if they came within so many steps.
+# Where twins can test a gradient, no limit rises past MOST.
 RAISED_BY, ALARMS, WITHIN_STEPS = 2.0, 3, 10_000
 
 
@@ -35,16 +37,17 @@ class History(Struct, frozen=True, array_like=True):
 
 
 class Screened(NamedTuple):
-    scores: Array  # a row for each twin. All are infinite if it is not finite and most are
+    scores: Array  # a row for each twin. All are infinite if it is not finite and stands out
     usual: Array  # the twins' medians, as in `History.past`
 
     @property
     def has_content(self) -> bool:
         return bool(self.usual[: len(self.usual) // 2].any())
 
-    def flagged(self, history: History, step: int) -> list[int]:
+    def flagged(self, history: History, step: int, is_capped: bool = True) -> list[int]:
         """The rows that pass a limit, the worst first."""
-        excess = (self.scores / limits(len(self.scores), history, step)).max(axis=1)
+        raised = limits(len(self.scores), history, step)
+        excess = (self.scores / (np.minimum(raised, MOST) if is_capped else raised)).max(axis=1)
         return [int(row) for row in np.argsort(-excess, kind="stable") if excess[row] > 1]
 
 
@@ -55,12 +58,15 @@ def limits(replicas: int, history: History, step: int) -> Array:
     return np.asarray(np.maximum(widened, raised))
 
 
-def screen(norms: Array, peaks: Array, history: History) -> Screened:
-    """Each argument has a row for each twin, and a column for each tensor."""
+def screen(norms: Array, peaks: Array, history: History, doubts_most: bool = False) -> Screened:
+    """Each array has a row for each twin, and a column for each tensor.
+
+    If most twins are not finite, that is the job's own doing, unless it `doubts_most`.
+    """
     is_finite = np.isfinite(peaks).all(axis=1)
     scores = np.zeros((len(norms), len(LIMITS)))
     is_alone = len(norms) == 1
-    if 2 * is_finite.sum() < len(norms) or not norms.size:  # what most replicas share is the job's
+    if 2 * is_finite.sum() < (1 if doubts_most else len(norms)) or not norms.size:
         return Screened(scores + (np.inf if is_alone and norms.size else 0.0), np.empty(0))
     norms, peaks = norms[is_finite], peaks[is_finite]
     crests = np.divide(peaks, norms, out=np.ones_like(peaks), where=norms > 0)
@@ -76,7 +82,17 @@ def screen(norms: Array, peaks: Array, history: History) -> Screened:
         scores[is_finite] = np.column_stack(found)
         scores[:, 1:] *= not is_alone  # one tensor differs too much from step to step
     scores[~is_finite] = np.inf
+    if len(norms) == 2 and (small := shrunk(dict(enumerate(wholes)), history)):
+        usual = np.concatenate([norms[1 - min(small)], crests[1 - min(small)]])
     return Screened(scores, usual)
+
+
+def shrunk(norms: Mapping[int, float], history: History) -> set[int]:
+    """Of two whole norms that are far apart, the smaller, if it is the one that left the past."""
+    past = np.linalg.norm(np.split(from_bytes(history.past), 2)[0])
+    small, large = sorted(norms.values())
+    is_shrunk = large > LIMITS[0] * small and small * large < past**2
+    return {key for key, norm in norms.items() if is_shrunk and norm == small}
 
 
 def remember(history: History, screened: Screened, step: int, cleared: list[int]) -> History:

@@ -18,7 +18,8 @@ from firstfault.rank.fence import Sender
 from firstfault.rank.numbers.comparing import ROUGH_NOISE
 from firstfault.rank.numbers.losses import Losses
 from firstfault.rank.numbers.measures import SUMS, Measure, to_bytes
-from firstfault.rank.numbers.review import Memory, Review, Summary
+from firstfault.rank.numbers.review import Review
+from firstfault.rank.numbers.summary import Memory, Summary
 
 Size = Literal["nan", "spike", "quiet"]
 FACTORS: dict[Size, float] = {"nan": nan, "spike": 1000.0, "quiet": 1.05}
@@ -45,7 +46,8 @@ class Checks:
     def __init__(self, topology: Topology, sender: Sender) -> None:
         self._dp, self._replica = topology.job.dp, topology.replica(sender.rank)
         self.losses = Losses(topology, sender)
-        self._memory = Memory(is_calibrated=True)
+        self._memory = Memory(is_calibrated=True, is_trusted=True)
+        self._step = 0
         self._results: list[tuple[int, bytes]] = []
         self._kept: dict[int, _Result] = {}
         self._own, self._is_mended = _Result(0, b""), False
@@ -59,6 +61,7 @@ class Checks:
 
     def computed(self, step: int, of: int, right: int) -> int:
         """Returns what the GPU gave. A quiet error is too small to show in the toy model."""
+        self._step = step
         bad, error = self.bad_batches.get(step), self._strike("gradient")
         factor = FACTORS[bad] if bad and of == step % self._dp else 1.0
         sketch = np.random.default_rng(right).normal(size=(1, SUMS))
@@ -83,7 +86,8 @@ class Checks:
         summary = Summary(
             to_bytes(own.norms), to_bytes(own.peaks), ROUGH_NOISE,
             tuple(self._results) if doubt.repeats else (), tuple(self._kept),
-            is_mended=self._is_mended,
+            is_mended=self._is_mended, standing=self.losses.standing(self._step),
+            slips=self.losses.slips(self._step),
         )  # fmt: skip
         return {self._replica: msgspec.msgpack.encode(_Said(summary, self._kept, weights))}
 

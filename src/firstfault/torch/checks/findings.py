@@ -3,7 +3,8 @@
 from collections.abc import Callable, Mapping
 
 from firstfault.rank.numbers.losses import ALONE, Losses
-from firstfault.rank.numbers.review import Memory, Review
+from firstfault.rank.numbers.review import Review
+from firstfault.rank.numbers.summary import Memory
 from firstfault.torch.transport.runtime import Runtime
 
 
@@ -16,7 +17,7 @@ class WitnessError(RuntimeError):
 class Findings:
     def __init__(self, runtime: Runtime) -> None:
         self._runtime, self._replica = runtime, runtime.replica
-        self._losses = Losses(runtime.topology, runtime.sender)
+        self.losses = Losses(runtime.topology, runtime.sender)
         self._unverified = ""
 
     def note(
@@ -24,29 +25,29 @@ class Findings:
     ) -> None:
         """Raises WitnessError if this process is not to train."""
         if failed := review.failed.get(self._replica):
-            tensors = sorted(self._losses.comparison(failed, review, step, batches, name).tensors)
+            tensors = sorted(self.losses.comparison(failed, review, step, batches, name).tensors)
             raise WitnessError(
                 "this process does not train as its twins do: from the same weights and batch, it "
                 f"computes other gradients for {', '.join(tensors)}. Unless its host is broken, "
                 "the script holds state that it does not track, such as a setting that was changed "
                 "at an earlier step; give that to job.track"
             )
-        for lost in self._losses.note(review, step, batches, name):
+        for lost in self.losses.note(review, step, batches, name):
             what = "is wrong" if lost.kind == "outvoted" else "is far from its twins'"
             self._runtime.say(
                 f"rank {lost.rank}'s gradient for batch {lost.batch} of step {lost.step} {what}, "
                 "and is not applied"
             )
         if review.losses:
-            self._runtime.position.publish(comparisons=self._losses.latest)
+            self._runtime.position.publish(comparisons=self.losses.latest)
 
     def check_may_train_alone(self, step: int, memory: Memory) -> None:
-        if self._losses.bars_training_alone(step, memory):
+        if self.losses.bars_training_alone(step, memory):
             raise RuntimeError(ALONE)
 
     def note_weights(self, digests: Mapping[int, int | None], step: int, memory: Memory) -> None:
-        self._losses.note_weights(digests, step, memory)
-        self._runtime.position.publish(comparisons=self._losses.latest)
+        self.losses.note_weights(digests, step, memory)
+        self._runtime.position.publish(comparisons=self.losses.latest)
 
     def note_decided(self, review: Review, step: int, batches: Mapping[int, int]) -> None:
         runtime, why = self._runtime, review.memory.unverified

@@ -15,16 +15,18 @@ import torch
 from msgspec import Struct
 from msgspec.structs import replace
 
+from firstfault.rank.driver import doubt as doubts
 from firstfault.rank.driver import effects
 from firstfault.rank.driver.doubt import NO_DOUBT, Doubt
 from firstfault.rank.numbers.comparing import EXACT_NOISE, ROUGH_NOISE
 from firstfault.rank.numbers.measures import Measure, to_bytes
-from firstfault.rank.numbers.review import LOOK, Memory, Review, Summary
+from firstfault.rank.numbers.review import AGAIN, LOOK, RESUME, SHAKES, TRIES, Review
+from firstfault.rank.numbers.summary import Memory, Summary
 from firstfault.torch import skeleton
 from firstfault.torch.checks import checksums, results, sums
 from firstfault.torch.checks.findings import Findings
 from firstfault.torch.checks.resume import NextStep, Resume
-from firstfault.torch.checks.sketches import measure
+from firstfault.torch.checks.sketches import is_rough, measure
 from firstfault.torch.loop.inputs import Inputs, Repeat
 from firstfault.torch.refusal import RefusalError
 from firstfault.torch.state.tracked import State
@@ -52,6 +54,7 @@ class Said(Struct, frozen=True, array_like=True):
     sum: sums.Part | None
     weights: int | None  # their digest, unless passes change them
     compares: bool  # it has a digest of its whole state too
+    has_moved: bool  # that state, while it ran repeats
 
 
 class ForAJoiner(Struct, frozen=True, array_like=True):
@@ -74,15 +77,19 @@ class _Step:
         self.number = number
         self.attempts = self.wrong_sums = 0
         self.results: list[tuple[int, bytes]] = []  # as in a `Summary`
+        self.shaken: list[tuple[int, bytes]] = []
+        self.shakes: dict[Repeat, int] = {}  # the numbers of those that are to come
+        self.tainted: set[int] = set()  # batches that it has run on what a rewind had left
         self.kept: dict[int, bytes] = {}  # whole results of others' batches
         self.lent: dict[int, bytes] = {}  # the inputs of others' batches
         self.batches: dict[int, int] = {}  # their numbers
         self.witness: tuple[int, bytes] | None = None  # whose batch it is to be, and its inputs
         self.has_lent = False  # to a joiner
         self.before: int | None = None  # the state's digest, while repeats run
+        self.has_moved = False  # since then
         self.offer: Offer | None = None  # the latest, and the rest are of that
         self.measure: Measure
-        self.mended: dict[str, float] | None = None  # a twin's metrics, if it has taken its result
+        self.mended: Offer | None = None  # if it has taken a twin's result
 
 
 class Numbers:
@@ -91,7 +98,8 @@ class Numbers:
         self._findings = Findings(runtime)
         self._memory, self._step = Memory(), _Step(-1)
         self._review: Review | None = None  # of the latest sum
-        self._is_new = False
+        self._is_new = self._is_rough = False
+        self._is_scaled: bool | None = None  # found out once in each loop
         self.resume: Resume | None = None  # until a step has counted
         self._loop: Loop
         self._state: State
@@ -106,8 +114,8 @@ class Numbers:
     def at_top(self, loop: Loop, state: State, loop_number: int, step: int) -> None:
         self._loop, self._state = loop, state
         if self._memory.loop != loop_number:
-            history = self._memory.history  # or each short loop would have its own false alarms
-            self._memory, self._step = Memory(loop_number, history=history), _Step(step)
+            self._memory, self._step = self._memory.afresh(loop_number), _Step(step)
+            self._is_scaled, self._is_rough = None, False
         if self._step.number != step:
             self._step = _Step(step)
         if self._step.attempts:
@@ -118,20 +126,41 @@ class Numbers:
             compare = partial(self._note_witness, of if inputs else None)
             loop.repeats.append(Repeat(inputs or loop.inputs().pack(), True, compare))
 
+    def next_shake(self) -> tuple[int, bool] | None:
+        """For the attempt that is about to begin: its number, and whether passes use 16 bits."""
+        repeats = self._loop.repeats
+        number = self._step.shakes.get(repeats[0]) if repeats and self._step.shakes else None
+        return None if number is None else (number, self._is_rough)
+
     def redo(self, order: effects.Redo) -> None:
+        step, due = self._step, []
         for of, _, turn in order.repeats:
             if of == self._replica:
-                self._step.witness = None
-            else:
-                compare = partial(self._note_repeat, of, turn != LOOK)
-                self._loop.repeats.append(Repeat(self._step.lent[of], False, compare))
-        self._step.lent = {}
-        if self.resume and self.resume.expected.step == order.step:
-            self._loop.repeats += self.resume.repeats(self._loop.inputs())
+                step.witness = None
+            if of != self._replica or turn in (*TRIES, *SHAKES):
+                repeat = Repeat(step.lent[of], False, partial(self._note_repeat, of, turn))
+                shake = len(SHAKES) * self._replica + turn - SHAKES[0]
+                due.append((repeat, shake if turn in SHAKES else None))
+        step.lent = {}
+        if resume := self._resume_due():
+            in_full = any(each.turn == RESUME for each in order.repeats)
+            due += resume.repeats(self._loop.inputs(), in_full)
+        self._loop.repeats += [repeat for repeat, _ in due]
+        step.shakes = {repeat: shake for repeat, shake in due if shake is not None}
+
+    def _resume_due(self) -> Resume | None:
+        """In a rerun, only the same replica has the items that were recorded."""
+        if (resume := self.resume) is None or resume.expected.step != self._step.number:
+            return None
+        return None if resume.is_rerun and resume.expected.replica != self._replica else resume
 
     def decided(self, is_saved: bool) -> Callable[[], bytes] | None:
         """With `is_saved`, returns a function for any thread that makes a restart's witness."""
-        review, step = self._review, self._step
+        review, step, resume = self._review, self._step, self.resume
+        if review and resume and not resume.is_concluded and self._speaks(review, resume):
+            self._runtime.say(
+                f"step {step.number} could not be compared with the run that saved the checkpoint"
+            )
         self._review, self._step, self.resume = None, _Step(-1), None
         if review is None:
             return None
@@ -145,8 +174,14 @@ class Numbers:
         inputs = self._loop.inputs()
         return lambda: NextStep(
             replica=self._replica, loop=memory.loop, step=step.number, inputs=_packed(inputs),
-            measure=step.measure.encode(), noise=memory.noise,
+            measure=step.measure.encode(), noise=to_bytes(review.noise),
+            is_confirmed=self._replica in review.proved or step.mended is not None,
         ).encode()  # fmt: skip
+
+    def _speaks(self, review: Review, resume: Resume) -> bool:
+        writer = resume.expected.replica
+        speaker = writer if writer in review.twins else min(review.twins)
+        return self._runtime.shard == 0 and self._replica == speaker
 
     def left(self) -> None:
         """A loop has ended, so no witness can come before the next one has been calibrated."""
@@ -183,9 +218,11 @@ class Numbers:
         step, places = self._step, self._places(twins)
         borrowers = {each.by for each in order.repeats if each.of == self._replica != each.by}
         data = _packed(self._loop.inputs()) if borrowers else b""
+        own = {self._replica: data} if data else {}
         got = twins.swap({places[replica]: data for replica in borrowers})
         step.lent = {replica: got[place] for replica, place in places.items() if got[place]}
         step.batches |= {of: Inputs.unpack(each).batch for of, each in step.lent.items()}
+        step.lent |= own
         if any(each.by == self._replica for each in order.repeats):
             step.before = self._digest()
         if borrowers and not data:
@@ -212,9 +249,8 @@ class Numbers:
         is_spoiled = self._replica in order.doubt.left_out
         own = msgspec.msgpack.encode(self._say(offer, order.doubt, compares))
         place = replace(offer.place, is_spoiled=is_spoiled)
-        metrics = offer.metrics if step.mended is None else step.mended
         with _without_gradients(offer.parameters if is_spoiled else ()):
-            summed = average(offer._replace(checks=own, place=place, metrics=metrics))
+            summed = average((step.mended or offer)._replace(checks=own, place=place))
         places = self._places(twins)
         said = {
             replica: msgspec.msgpack.decode(summed.reports[place].checks, type=Said)
@@ -222,7 +258,10 @@ class Numbers:
         }
         has_weights = all(each.weights is not None for each in said.values())
         weights = {replica: (each.weights or 0) * has_weights for replica, each in said.items()}
-        whole = self._digest() if all(each.compares for each in said.values()) else 0
+        moved = sum(each.has_moved for each in said.values())
+        if 2 * moved >= len(said):  # fewer may be broken, and are healed
+            raise _changed_early()
+        whole = self._digest() if moved or all(each.compares for each in said.values()) else 0
         digest = whole ^ weights[self._replica]
         again = replace(order.doubt, sums=order.doubt.sums + 1)
         if len(set(weights.values())) > 1:
@@ -234,56 +273,84 @@ class Numbers:
         if review.mends:
             self._mend(review.mends, offer, twins)
         parts = [said[r].sum for r, at in places.items() if summed.reports[at].place.counts]
-        if review.doubt != order.doubt:
-            return Reduced(summed, digest, review.doubt)
-        if self.resume and review.memory.is_verified and self._replica in review.proved:
-            resume, self.resume = self.resume, None
-            line = resume.conclude(review.noise, self._names(offer.parameters))
-            if self._runtime.shard == 0 or resume.has_differed:
-                self._runtime.say(line)
+        doubt = review.doubt.merge(self._ask(AGAIN, *step.tainted & said.keys()))
+        if doubt == order.doubt:
+            doubt = doubt.merge(self._check_resume(review, offer))
+        if doubt != order.doubt:
+            return Reduced(summed, digest, doubt)
         if not parts:
             raise RuntimeError("no replica has a gradient that can count")
-        if step.wrong_sums < MAX_WRONG_SUMS and not sums.adds_up(parts, summed):
+        if not sums.adds_up(parts, summed):
             step.wrong_sums += 1
+            if step.wrong_sums > MAX_WRONG_SUMS:
+                raise RuntimeError(f"the sum of step {order.step} keeps coming out wrong")
             self._runtime.say(f"the sum of step {order.step} came out wrong, and is made again")
             return Reduced(summed, digest, again)
         return Reduced(summed, digest, NO_DOUBT)
 
+    def _ask(self, turn: int, *batches: int) -> Doubt:
+        return Doubt(frozenset(doubts.Repeat(of, self._replica, turn) for of in batches))
+
+    def _check_resume(self, review: Review, offer: Offer) -> Doubt:
+        resume = self._resume_due()
+        is_sound = review.memory.is_verified and self._replica in review.proved
+        if not (resume and is_sound) or resume.is_concluded:
+            return NO_DOUBT
+        if (excess := resume.excess(review.noise)) is None:
+            return NO_DOUBT
+        if excess.max() > 1 and not resume.is_tried_in_full:
+            return self._ask(RESUME, self._replica)
+        line = resume.conclude(excess, self._names(offer.parameters))
+        if self._speaks(review, resume) or resume.has_differed:
+            self._runtime.say(line)
+        return NO_DOUBT
+
     def _take(self, offer: Offer) -> None:
         step = self._step
-        if step.before is not None and step.before != self._digest():
-            raise RefusalError(
-                "the loop changes tracked state before step.reduce(), so an attempt that is run "
-                "again changes it twice; move those lines, such as a scheduler's step, after it"
-            )
+        step.has_moved |= step.before is not None and step.before != self._digest()
+        if step.has_moved and not self._memory.is_trusted:
+            raise _changed_early()
         step.before = None
         if offer is not step.offer:
             step.offer, step.measure, step.mended = offer, _measure(offer.parameters), None
             if not offer.place.is_left_out:
-                step.results.append((self._replica, step.measure.encode()))
+                self._note(self._replica, step.measure)
                 step.batches[self._replica] = offer.batch
+
+    def _note(self, of: int, found: Measure) -> None:
+        if self._state.inventory.are_tainted:
+            self._step.tainted.add(of)
+        else:
+            self._step.tainted.discard(of)
+            self._step.results.append((of, found.encode()))
 
     def _say(self, offer: Offer, doubt: Doubt, compares: bool) -> Said:
         step, state = self._step, self._state
         is_asked = any(self._replica in (each.of, each.by) for each in doubt.repeats)
         parts = [skeleton.local(each) for each in state.parameters()]
         is_exact = all(each.is_cpu and each.element_size() >= 4 for each in parts)
-        scalers = (each for each in state.objects if isinstance(each, torch.amp.GradScaler))
+        self._is_scaled = state.has_a_scaler() if self._is_scaled is None else self._is_scaled
+        losses, shows = self._findings.losses, is_asked or step.has_lent or step.witness
         summary = Summary(
             norms=to_bytes(step.measure.norms),
             peaks=to_bytes(step.measure.peaks),
-            floor=EXACT_NOISE if is_exact else ROUGH_NOISE,
-            results=tuple(step.results) if is_asked or step.has_lent or step.witness else (),
+            floor=EXACT_NOISE if is_exact and not self._is_rough else ROUGH_NOISE,
+            results=tuple(step.results) if shows else (),
             kept=tuple(step.kept),
             cannot_repeat=self._why_unrepeatable(),
             is_new=self._is_new,
             is_witness=offer.place.is_left_out,
             is_mended=step.mended is not None,
-            is_scaled=any(each.is_enabled() for each in scalers),
+            is_scaled=self._is_scaled,
+            shaken=tuple(step.shaken) if shows else (),
+            standing=losses.standing(step.number),
+            slips=losses.slips(step.number),
+            is_recorded=state.saved_step == step.number,
         )
         dense = [] if state.passes_change_weights else list(filter(skeleton.is_dense, parts))
         weights = None if state.passes_change_weights else checksums.of_all(dense)
-        return Said(summary, sums.part_of(step.measure, offer.parameters), weights, compares)
+        part = sums.part_of(step.measure, offer.parameters)
+        return Said(summary, part, weights, compares, step.has_moved)
 
     def _why_unrepeatable(self) -> str:
         job = self._runtime.job
@@ -297,13 +364,15 @@ class Numbers:
         self, of: int | None, parameters: Sequence[torch.Tensor], is_exact: bool
     ) -> None:
         if of is not None and is_exact:
-            self._note_repeat(of, False, parameters, is_exact)
+            self._note_repeat(of, LOOK, parameters, is_exact)
 
-    def _note_repeat(
-        self, of: int, keeps: bool, parameters: Sequence[torch.Tensor], _: bool
-    ) -> None:
-        self._step.results.append((of, _measure(parameters).encode()))
-        if keeps:
+    def _note_repeat(self, of: int, turn: int, parameters: Sequence[torch.Tensor], _: bool) -> None:
+        if turn in SHAKES:
+            self._step.shaken.append((of, _measure(parameters).encode()))
+            return
+        self._is_rough = self._is_rough or is_rough([each.grad for each in parameters])
+        self._note(of, _measure(parameters))
+        if turn != LOOK and of != self._replica:
             self._step.kept[of] = results.pack(parameters, self._state, self._loop.shared)
 
     def _mend(self, mends: dict[int, int], offer: Offer, twins: Twins) -> None:
@@ -324,6 +393,13 @@ class Numbers:
             return next((n for n, p in named if p is parameters[place]), f"parameter {place}")
 
         return name
+
+
+def _changed_early() -> RefusalError:
+    return RefusalError(
+        "the loop changes tracked state before step.reduce(), so an attempt that is run "
+        "again changes it twice; move those lines, such as a scheduler's step, after it"
+    )
 
 
 def _measure(parameters: Sequence[torch.Tensor]) -> Measure:

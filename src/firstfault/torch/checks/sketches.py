@@ -20,6 +20,7 @@ ROW_SIGNS = 4  # with one, an error that is the same in every row would often ca
 WIDTH = 31 * SUMS // ROW_SIGNS  # no layer's, so that rows here are not the tensor's own
 HOST_ROWS = 512  # in one piece, which stays in a core's cache for all three passes over it
 DEVICE_ROWS = 1 << 15
+SAMPLE, LEAST_VALUES = 256, 32  # of a tensor's elements, for how they were rounded
 
 
 @torch.no_grad()  # type: ignore[untyped-decorator]
@@ -39,7 +40,17 @@ def measure(gradients: Sequence[torch.Tensor | None]) -> Measure:
         found = torch.cat([norms[:, None], peaks[:, None], sketch / ROW_SIGNS**0.5], 1)
         rows[places] = found.cpu().numpy()
     norms, peaks = rows[:, 0], rows[:, 1]
-    return Measure(np.where(np.isinf(norms), peaks, norms), peaks, rows[:, 2:])
+    return Measure(np.where(np.isinf(norms) | (norms < peaks), peaks, norms), peaks, rows[:, 2:])
+
+
+def is_rough(gradients: Sequence[torch.Tensor | None]) -> bool:
+    """Whether any was computed in 16 bits, as under autocast. Its last bits are then zeros."""
+    for part in (_dense(each) for each in gradients if each is not None):
+        sample = part.reshape(-1)[:: part.numel() // SAMPLE + 1].float().cpu()
+        words = np.unique(sample.view(torch.int32).tolist())
+        if len(words) >= LEAST_VALUES and 2 * np.count_nonzero(words & 0xFF) < len(words):
+            return True
+    return False
 
 
 def _dense(gradient: torch.Tensor) -> torch.Tensor:
@@ -52,6 +63,7 @@ def _dense(gradient: torch.Tensor) -> torch.Tensor:
 def _folded(sparse: torch.Tensor) -> torch.Tensor:
     """Its rows, added into a few by their indices, since the whole may not fit in memory."""
     values, few = sparse.values(), min(len(sparse), HOST_ROWS)
+    values = values.to(torch.promote_types(values.dtype, torch.float32))
     into = values.new_zeros(few, *values.shape[1:])
     return _dense(into.index_add_(0, sparse.indices().sum(0) % max(few, 1), values))
 

@@ -18,23 +18,29 @@ ROUNDINGS = 4  # times what that many additions usually lose
 class Part(Struct, frozen=True, array_like=True):
     sketch: bytes  # of the whole gradient
     norm: float
+    sparse: tuple[int, ...] = ()  # the places of tensors that are sketched in another way
 
 
 def part_of(found: Measure, parameters: Sequence[torch.Tensor]) -> Part | None:
     """None if it could show nothing."""
-    if not found.is_finite or any(p.grad is not None and p.grad.is_sparse for p in parameters):
+    if not found.is_finite:
         return None
-    return Part(to_bytes(found.sketch.sum(axis=0, dtype=float)), found.norm)
+    sparse = (at for at, p in enumerate(parameters) if p.grad is not None and p.grad.is_sparse)
+    return Part(to_bytes(found.sketch.sum(axis=0, dtype=float)), found.norm, tuple(sparse))
 
 
 def adds_up(parts: Sequence[Part | None], average: Average) -> bool:
     given = [each for each in parts if each]
     if not average.gradients or len(given) < len(parts):
         return True
+    if not all(average.gradients[at].is_sparse for each in given for at in each.sparse):
+        return True
     expected = np.mean([from_bytes(each.sketch) for each in given], axis=0)
     if not np.isfinite(expected).all():
         return True
     found = measure([average.gradients.get(at) for at in range(len(average.offer.parameters))])
+    if found.is_finite and not np.isfinite(found.sketch).all():
+        return True
     types = [torch.finfo(each.dtype) for each in average.gradients.values()]
     share = max(LEAST_ERROR, ROUNDINGS * max(each.eps for each in types) * len(given) ** 0.5)
     elements = sum(each.numel() for each in average.gradients.values())

@@ -3,6 +3,7 @@
 A loop that skips such steps must see what DDP would give it, and one that does not must never
 apply that. Nothing says which kind a loop is. So it is shown DDP's mean, and if that is still not
 finite when an optimizer is about to step, the mean of the other replicas takes its place.
+From then on the loop is known not to skip, and is given that mean at once.
 """
 
 from collections.abc import Callable, Iterable
@@ -23,6 +24,7 @@ class Withheld:
         self.plain = plain._replace(gradients=kept)
         self._clean: Average
         self._on_left_out: Callable[[], None]
+        self.was_stepped_on = False  # so the loop does not skip such steps
 
     def show(self, clean: Average, on_left_out: Callable[[], None]) -> None:
         """In place of `put_back`. A shard whose gradients are all finite is shown `clean`."""
@@ -40,14 +42,29 @@ class Withheld:
         self._replace()
 
     def _before_step(self, *_: object) -> None:
-        if self._replace() or self._is_finite:
+        self.was_stepped_on |= (is_replaced := self._replace())
+        if is_replaced or self._is_finite:
             self._on_left_out()
 
+    @torch.no_grad()  # type: ignore[untyped-decorator]
     def _replace(self) -> bool:
-        gradients = (each.grad for each in self._clean.offer.parameters if each.grad is not None)
-        if is_spoiled := not _are_finite(map(skeleton.local, gradients)):
-            self._clean.put_back()
-        return is_spoiled
+        """Wherever the script has the gradients now. It may have moved them to master weights."""
+        parameters, means = self._clean.offer.parameters, dict(self._clean.gradients or {})
+        held = {at: each for at, each in enumerate(parameters) if each.grad is not None}
+        if _are_finite(skeleton.local(each.grad) for each in held.values()):
+            return False
+        wanted = {at: means[at] for at in held.keys() & means.keys()}
+        for at, master in held.items():
+            copies = (of for of in means if at not in wanted and _is_copy(parameters[of], master))
+            if (of := next(copies, None)) is not None:
+                wanted[at] = means.pop(of)
+        self._clean._replace(gradients=wanted).put_back()
+        return True
+
+
+def _is_copy(weight: torch.Tensor, master: torch.Tensor) -> bool:
+    weight, master = skeleton.local(weight), skeleton.local(master)
+    return weight.shape == master.shape and bool(weight.equal(master.to(weight)))
 
 
 def _are_finite(tensors: Iterable[torch.Tensor]) -> bool:

@@ -56,6 +56,7 @@ class CommitPoint:
         self._flags = 0  # for its vote
         self._average: Average | None = None  # the latest that was finished
         self.withheld: Withheld | None = None  # what DDP would have had in its place
+        self._may_skip = True  # the script may skip a step whose mean is not finite
         self._digest: int | None = None  # while the state stands still
         self._unconfirmed: tuple[int, copying.Fetcher] | None = None  # a copy, and its group
         self._arriving = ExitStack()
@@ -126,7 +127,10 @@ class CommitPoint:
     def prepare_to_serve(self) -> None:
         """At the top of each step in which a twin may join, or be found to differ."""
         compares = self._runtime.job.dp > 1 and self.course.is_check_due(self.checkpoint_steps)
-        if self._is_a_twin_away or compares or self._lender.is_asked:
+        if shake := self.numbers.next_shake():
+            self._forget()  # no twin is to copy those weights
+            self.state.shake(*shake)
+        elif self._is_a_twin_away or compares or self._lender.is_asked:
             self._prepare()
 
     @property
@@ -218,8 +222,9 @@ class CommitPoint:
     def _reduce(self, order: effects.Reduce, offer: Offer, twins: Twins) -> None:
         is_due = order.compare or self.course.is_check_due(self.checkpoint_steps)
         compares = is_due and len(twins.group.ranks) > 1
+        self._may_skip &= not (self.withheld and self.withheld.was_stepped_on)
         self.withheld = None
-        if order.doubt.left_out and offer.may_skip:
+        if order.doubt.left_out and offer.may_skip and self._may_skip:
             self.withheld = Withheld(self.averager.average(twins, offer, int))
         average = partial(self.averager.average, twins, meanwhile=self.digest if compares else int)
         self._average, digest, doubt = self.numbers.reduce(order, offer, twins, compares, average)
@@ -232,6 +237,9 @@ class CommitPoint:
             with self.whole_state():
                 theirs = twins.exchange(digests.of_tree(state.for_a_twin()))
             if len(set(theirs)) > 1:
+                built = twins.exchange(msgspec.msgpack.encode(state.inventory.digests()))
+                kind = dict[str, tuple[tuple[int, ...], bytes]]
+                state.inventory.note_twins([msgspec.msgpack.decode(b, type=kind) for b in built])
                 own, is_root = state.snapshot(self.course), twins.group.index == root
                 sent = twins.broadcast(msgspec.msgpack.encode(own.manifest), root)
                 manifest = msgspec.msgpack.decode(sent, type=Manifest)
@@ -239,6 +247,8 @@ class CommitPoint:
                 twins.overwrite(tensors, root)
                 if not is_root:
                     self._load(Snapshot(manifest, tensors))
+                    with self.loading():
+                        self.on_load()
         self._runtime.tell(self._driver.reduced, order.group)
 
     def _note_difference(self, order: effects.Differs) -> None:
@@ -347,6 +357,8 @@ class CommitPoint:
             self._load(again, is_at_top=not self._offer)
             for buffer, own in zip(self.state.buffers(), buffers, strict=False):
                 buffer.detach().copy_(own)
+            with self.loading():
+                self.on_load()
         self._runtime.tell(self._driver.fetched, group)
 
     def _load(self, theirs: Snapshot, is_at_top: bool = True) -> None:

@@ -22,7 +22,8 @@ def stage(state: Snapshot, ranks_per_host: int) -> Snapshot | None:
     size = sum(tensor.nbytes for tensor in state.tensors)
     if size * ranks_per_host > SHARE_OF_FREE_MEMORY * _free_bytes():
         return None
-    pieces, whole = list(snapshot.pieces(state.tensors)), torch.empty(size, dtype=torch.uint8)
+    pieces = list(snapshot.pieces(state.tensors))
+    whole = torch.empty(size, dtype=torch.uint8, device="cpu")
     pairs = list(zip(whole.split([len(piece) for piece in pieces]), pieces, strict=True))
     threads.over_memory(lambda pair: pair[0].copy_(pair[1]), pairs, size)
     return Snapshot(state.manifest, [whole])
@@ -37,8 +38,6 @@ def keep_room_for_gradients(parameters: Sequence[torch.Tensor]) -> None:
     if trained and (mallopt := getattr(ctypes.CDLL(None), "mallopt", None)):
         mallopt(_M_MMAP_THRESHOLD, 32 << 20)  # the most that it would learn by itself
         mallopt(_M_TRIM_THRESHOLD, -1)
-        for each in trained:
-            each.grad = None
         room = [torch.empty_like(skeleton.local(each)) for each in trained]
         threads.over_memory(torch.Tensor.zero_, room, sum(each.nbytes for each in room))
 

@@ -7,22 +7,25 @@ whole device first.
 import sys
 from collections import Counter, UserDict
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from typing import Any, BinaryIO, Protocol
 
 import torch
+from torch.nn.utils import prune
 from torch.optim import Optimizer
 
 from firstfault.torch import skeleton
 from firstfault.torch.checkpoints import first_format
 from firstfault.torch.loop.course import Course
 from firstfault.torch.refusal import RefusalError
-from firstfault.torch.state import digests, memory, snapshot
+from firstfault.torch.state import digests, snapshot
+from firstfault.torch.state.buffers import Buffers
 from firstfault.torch.state.given import Given, is_writable
+from firstfault.torch.state.gradients import Gradients
 from firstfault.torch.state.own import Own
 from firstfault.torch.state.setup import Setup, parameters_of
+from firstfault.torch.state.shaking import shaken
 from firstfault.torch.state.snapshot import Snapshot
-from firstfault.torch.transport.buckets import summed_as
 
 SMALL_BYTES = 1024  # a count or a rate, which a loop may change at any line
 MAX_WRAPPERS = 3  # around an optimizer
@@ -31,8 +34,10 @@ MAX_WRAPPERS = 3  # around an optimizer
 _LOOSE = "parameters in no module"
 _CARRIED = "gradients yet to be applied"
 _ZEROED = "gradients that are kept as zeros"  # None unless the script keeps any past their step
-_UNSAVED = "buffers in no state_dict"
+_UNSAVED = "buffers in no state_dict"  # which has none that is None
 _CHANGING = "those of them that the script changes"
+_GROWING = "buffers whose shapes the passes change"
+_FLAT = "gradients in no parameter"
 _SETUP = "setup"
 _HELD = "paths that hold what they were given"
 
@@ -61,42 +66,50 @@ class State:
         self.modules = [each for each in self.objects if isinstance(each, torch.nn.Module)]
         self.optimizers = [each for each in self.objects if isinstance(each, Optimizer)]
         self.own, self.given = Own(own), Given(self.objects)
-        self._carriers: dict[tuple[object, ...], torch.Tensor] = {}
         self._names = list(_names(self.objects))
-        # Parameters whose gradients have been averaged, and that no optimizer has stepped since.
-        # A loop that accumulates over several steps carries those, so they are state too.
-        self.unapplied: set[torch.Tensor] = set()
+        self._places = {each: at for at, each in enumerate(self._as_listed())}
+        self.inventory, self._gradients = Buffers(self.modules), Gradients(self.parameters)
         self.setup = Setup(self.parameters, self.objects)
+        self.saved_step = -1  # of the latest checkpoint that was taken of it
         self._marked_versions: dict[torch.Tensor, int] = {}
         self._marked_digests: dict[torch.Tensor, bytes] = {}
+        self._is_marked_by_content = False
         self._changed_early: set[torch.Tensor] = set()  # parameters, as `max_norm` changes one
-        self._marked_buffers: dict[str, torch.Tensor] = {}
-        self._marked_unsaved: dict[str, tuple[torch.Tensor, int]] = {}  # with their versions
-        self._unsaved_digests: dict[str, bytes] = {}
-        self._untouched: dict[str, torch.Tensor] = {}  # as a loop began, until an attempt is kept
-        self._has_rewound = False
-        self._changing: dict[str, None] = {}  # the names of such buffers, as they were found out
-        self._marked_gradients: dict[int, torch.Tensor] = {}
-        self._marked_zeroed: list[int] | None = None
-        self._keeps_gradients = False  # one that was applied has outlasted the next passes
-        self._held = self._held_gradients()
+        self._shaking = ExitStack()
         # What could not be sent must fail now, and not in a recovery.
         self.check_plain()
-        self._built_infinite = self._infinite()  # as a mask is
+        built = self._learned()
+        self._built = {path: each.shape for path, each in built.items()}
+        self._built_infinite = {p: _has_nan(t) for p, t in built.items() if not _is_finite(t)}
 
     def parameters(self) -> list[torch.Tensor]:
-        """In the same order on all twins."""
+        """In the same order on all twins, also once `prune.remove` has reordered a module's."""
+        found = self._as_listed()
+        known = iter(sorted(filter(self._places.__contains__, found), key=self._places.__getitem__))
+        return [next(known) if each in self._places else each for each in found]
+
+    def _as_listed(self) -> list[torch.Tensor]:
         return list(dict.fromkeys([*self._in_modules(), *self._in_optimizers()]))
 
+    @property
+    def unapplied(self) -> set[torch.Tensor]:
+        return self._gradients.unapplied
+
+    @unapplied.setter
+    def unapplied(self, parameters: set[torch.Tensor]) -> None:
+        self._gradients.unapplied = parameters
+
     def carriers(self, gradients: Sequence[torch.Tensor]) -> list[torch.Tensor]:
-        """Stand-ins for parameters, whose `.grad` are these."""
-        known, parts = self._carriers, map(skeleton.local, gradients)
-        self._carriers = {}
-        for part in (each.detach() for each in parts):
-            key = skeleton.identity(part)
-            self._carriers[key] = carrier = known[key] if key in known else part.detach()
-            carrier.grad = part
-        return list(self._carriers.values())
+        return self._gradients.carriers(gradients)
+
+    def keep_room_for_gradients(self) -> None:
+        self._gradients.keep_room()
+
+    def has_a_scaler(self) -> bool:
+        """One that is enabled, at any depth."""
+        others = [each for each in self.objects if not isinstance(each, torch.nn.Module)]
+        leaves = skeleton.leaves([each.state_dict() for each in others])
+        return any(path.endswith("['_growth_tracker']") for path, _ in leaves)
 
     def inner_optimizers(self) -> list[Any]:
         """Those that are tracked, and those that a tracked object wraps."""
@@ -104,35 +117,24 @@ class State:
 
     def buffers(self) -> list[torch.Tensor]:
         """This rank's part of each one that is in a `state_dict`."""
-        found = (module._buffers[name] for module, name in self._holders_of_buffers(True).values())
-        parts = map(skeleton.local, dict.fromkeys(found))
-        return [part for part in parts if skeleton.is_dense(part)]
+        return self.inventory.saved()
 
     def unsaved_buffers(self) -> dict[str, tuple[torch.Tensor, bool]]:
         """Those in no `state_dict`, each with whether the script has been seen to change it.
 
         Most are constants or caches. The rest are state, as they are under DDP.
         """
-        parts = self._named_buffers(saved=False).items()
-        return {name: (part, name in self._changing) for name, part in parts if is_writable(part)}
-
-    def _named_buffers(self, saved: bool) -> dict[str, torch.Tensor]:
-        """Any of them may be None for a time, so their places in a list mean nothing."""
-        found = self._holders_of_buffers(saved).items()
-        parts = {path: skeleton.local(module._buffers[name]) for path, (module, name) in found}
-        return {path: part for path, part in parts.items() if skeleton.is_dense(part)}
-
-    def _holders_of_buffers(self, saved: bool) -> dict[str, tuple[torch.nn.Module, str]]:
-        return {
-            f"{place}.{prefix}.{name}": (module, name)
-            for place, root in enumerate(self.modules)
-            for prefix, module in root.named_modules()
-            for name in sorted(module._buffers.keys())  # TorchScript's is no dict
-            if (name not in module._non_persistent_buffers_set) == saved
-        }
+        parts, changing = self.inventory.unsaved().items(), self.inventory.changing
+        return {name: (part, name in changing) for name, part in parts if is_writable(part)}
 
     def devices(self) -> set[torch.device]:
-        return {each.device for each in self.parameters() if each.is_cuda}
+        """On which the passes run. FSDP2 may keep the parameters on the host meanwhile."""
+        parameters = self._as_listed()
+        found = {each.device for each in parameters if each.is_cuda}
+        meshes = (getattr(each, "device_mesh", None) for each in parameters)
+        if not found and any(each is not None and each.device_type == "cuda" for each in meshes):
+            return {torch.device("cuda", torch.cuda.current_device())}
+        return found
 
     def settle(self, whole: bool = True) -> None:
         """Waits for each device, or only for its current stream."""
@@ -144,10 +146,24 @@ class State:
 
     def reshard(self) -> None:
         """After a forward pass with no backward pass, FSDP2's root holds gathered parameters."""
-        if fsdp := sys.modules.get("torch.distributed.fsdp"):
-            for module in (each for root in self.modules for each in root.modules()):
-                if isinstance(module, fsdp.FSDPModule):
-                    module.reshard()
+        for module in self._sharded():
+            module.reshard()
+
+    def _sharded(self) -> list[Any]:
+        if not (fsdp := sys.modules.get("torch.distributed.fsdp")):
+            return []
+        return [each for each in self._submodules() if isinstance(each, fsdp.FSDPModule)]
+
+    def _submodules(self) -> Iterator[torch.nn.Module]:
+        return (each for root in self.modules for each in root.modules())
+
+    def _check_nothing_is_unsynced(self) -> None:
+        if any(map(_holds_unsynced_gradients, self._sharded())):
+            raise RefusalError(
+                "FSDP2 still holds unsharded gradients at step.reduce(), where no twin averages "
+                "them and no checkpoint has them; call set_requires_gradient_sync(True) before "
+                "each step's last backward pass, also if the update comes only some steps later"
+            )
 
     def tree(self) -> dict[str, Any]:
         self.settle()
@@ -162,16 +178,29 @@ class State:
                 raise RefusalError(f"the state of {name} cannot be copied: {error}") from None
 
     def not_finite(self) -> str:
-        """The path of a weight, a buffer or an optimizer's tensor that training has made so."""
-        return next((path for path in self._infinite() if path not in self._built_infinite), "")
+        """The path of a weight, a buffer or an optimizer's tensor that training has made so.
 
-    def _infinite(self) -> list[str]:
+        A mask or a running minimum is infinite by design: as it was built, or since it was made.
+        """
+        buffers = self.inventory.state().values()
+        made_late = {skeleton.identity(each) for each in buffers if each is not None}
+        for path, each in self._learned(with_constants=False).items():
+            if not (_is_finite(each) or self._built_infinite.get(path)):
+                is_new = (
+                    self._built.get(path) != each.shape and skeleton.identity(each) in made_late
+                )
+                is_meant = is_new or path in self._built_infinite or path.startswith(_UNSAVED)
+                if _has_nan(each) or not is_meant:
+                    return path
+        return ""
+
+    def _learned(self, with_constants: bool = True) -> dict[str, torch.Tensor]:
         tree, pairs = self.tree(), zip(self._names, self.objects, strict=True)
         names = [
             n for n, o in pairs if isinstance(o, torch.nn.Module) or any(_holders_of_groups(o))
         ]
-        tensors = snapshot.dense({name: tree[name] for name in (*names, _LOOSE)})
-        return [path for path, tensor in tensors.items() if not skeleton.are_finite([tensor])]
+        unsaved = self.inventory.unsaved() if with_constants else self.inventory.unsaved_state()
+        return snapshot.dense({name: tree[name] for name in (*names, _LOOSE)} | {_UNSAVED: unsaved})
 
     def digest(self) -> bytes:
         return digests.of_tree(self.tree())
@@ -192,46 +221,37 @@ class State:
         """
         self._marked_digests = self.digests_of_weights() if by_content else {}
         self._marked_versions = {each: each._version for each in self.parameters()}
-        self._note_changed_buffers()
-        changing = self._changing_buffers().items()
-        self._marked_buffers = {name: buffer.detach().clone() for name, buffer in changing}
-        unsaved = self.unsaved_buffers().items()
-        self._unsaved_digests = {n: digests.of_tree(b) for n, (b, _) in unsaved if by_content}
-        if by_content or not self._has_rewound:
-            constants = [(n, b) for n, (b, changes) in unsaved if by_content and not changes]
-            self._untouched = {name: each.detach().to("cpu", copy=True) for name, each in constants}
-        self._has_rewound = False
-        self._held = self._held_gradients()
-        carried, self._marked_zeroed = self._carried()
-        self._marked_gradients = {index: each.clone() for index, each in carried.items()}
-        for each in self.parameters():
-            if each.grad is not None:
-                each.grad.firstfault_was_applied = each not in self.unapplied
+        self._is_marked_by_content = by_content
+        self.inventory.mark(by_content)
+        self._gradients.mark()
+        self._tie_dropout_to_the_generator()
+
+    def _tie_dropout_to_the_generator(self) -> None:
+        """cuDNN keeps an RNN's dropout state itself, and draws it anew once a generator is set."""
+        drops = any(isinstance(m, torch.nn.RNNBase) and m.dropout for m in self._submodules())
+        for device in self.devices() if drops else ():
+            torch.cuda.set_rng_state(torch.cuda.get_rng_state(device), device)
+
+    def shake(self, number: int, is_rough: bool) -> None:
+        """Until the passes end."""
+        parts = filter(skeleton.is_dense, map(skeleton.local, self.parameters()))
+        self.settle()
+        self._shaking.callback(self.settle)
+        self._shaking.enter_context(shaken(filter(is_writable, parts), number, is_rough))
+        self._shaking.callback(self.settle)
+        self.settle()
 
     def note_early_changes(self) -> None:
         """In `reduce()`."""
+        self._shaking.close()
+        self._check_nothing_is_unsynced()
         marked = self._marked_versions.items()
         self._changed_early.update(each for each, version in marked if each._version != version)
-        self._note_changed_buffers()
-        gradients = (each.grad for each in self.parameters())
-        self._keeps_gradients |= any(getattr(g, "firstfault_was_applied", False) for g in gradients)
+        self.inventory.note_passes(self._is_marked_by_content)
+        self._gradients.note_passes()
         if before := self._marked_digests:
             now = self.digests_of_weights().items()
             self._changed_early.update(each for each, digest in now if digest != before.get(each))
-
-    def _note_changed_buffers(self) -> None:
-        """Of those in no `state_dict`, since the last look or load."""
-        unsaved = {name: buffer for name, (buffer, _) in self.unsaved_buffers().items()}
-        for name, buffer in unsaved.items():
-            was, version = self._marked_unsaved.get(name, (buffer, buffer._version))
-            is_changed = (
-                skeleton.identity(was) != skeleton.identity(buffer) or was._version != version
-            )
-            if digest := self._unsaved_digests.pop(name, None):
-                is_changed |= digest != digests.of_tree(buffer)
-            if is_changed and was.shape == buffer.shape:
-                self._changing[name] = None
-        self._marked_unsaved = {name: (each, each._version) for name, each in unsaved.items()}
 
     @property
     def passes_change_weights(self) -> bool:
@@ -239,45 +259,18 @@ class State:
         return bool(self._changed_early)
 
     def rewind(self) -> None:
-        """A buffer in no `state_dict` that changes only once may be a table that has been filled.
-
-        So its first change is undone only when another attempt has changed it too.
-        """
+        self._shaking.close()
         self.settle()
-        self._has_rewound = True
-        for name, buffer in self._changing_buffers().items():
-            if (
-                marked := self._marked_buffers.get(name)
-            ) is not None and buffer.shape == marked.shape:
-                first = self._untouched.get(name, marked)
-                is_once = first is marked or first.shape != marked.shape or buffer.equal(marked)
-                buffer.detach().copy_(marked if is_once else first)
-        self._carry(self._marked_gradients, self._marked_zeroed)
+        self.inventory.rewind()
+        self._gradients.rewind()
 
     @contextmanager
     def as_marked(self) -> Iterator[None]:
         """Rewinds for a moment, and keeps what the passes have done."""
-        gradients = [(each, each.grad) for each in self.parameters()]
-        buffers = [(each, each.detach().clone()) for each in self._changing_buffers().values()]
-        unapplied = self.unapplied
-        for parameter, _ in gradients:
-            parameter.grad = None
-        self.rewind()
-        try:
+        self._shaking.close()
+        self.settle()
+        with self.inventory.as_marked(), self._gradients.as_marked():
             yield
-        finally:
-            for buffer, now in buffers:
-                buffer.detach().copy_(now)
-            for parameter, gradient in gradients:
-                parameter.grad = gradient
-            self.unapplied = unapplied
-
-    def _changing_buffers(self) -> dict[str, torch.Tensor]:
-        return self._named_buffers(saved=True) | self._changing_unsaved()
-
-    def _changing_unsaved(self) -> dict[str, torch.Tensor]:
-        unsaved = self.unsaved_buffers() if self._changing else {}
-        return {name: unsaved[name][0] for name in self._changing if name in unsaved}
 
     def without_buffers(self) -> dict[str, Any]:
         """The tree, less what differs between twins until their gradients are averaged."""
@@ -298,15 +291,21 @@ class State:
 
     def for_a_twin(self) -> dict[str, Any]:
         """With what a twin would build otherwise, or has missed the lines for."""
-        more: dict[str, Any] = {_CARRIED: self._marked_gradients, _ZEROED: self._marked_zeroed}
-        more |= {_UNSAVED: self._named_buffers(saved=False), _CHANGING: list(self._changing)}
+        gradients, buffers = self._gradients, self.inventory
+        more: dict[str, Any] = {_CARRIED: gradients.marked, _ZEROED: gradients.marked_zeroed}
+        more |= {_UNSAVED: buffers.unsaved() | self._absent(), _CHANGING: list(buffers.changing)}
+        more |= {_FLAT: gradients.flat(), _GROWING: sorted(buffers.growing)}
         more |= {_SETUP: self.setup.whole(), _HELD: self.given.held()}
         return {**self.tree(), **more}
+
+    def _absent(self) -> dict[str, Any]:
+        return {name: None for name, each in self.inventory.state().items() if each is None}
 
     def snapshot(self, course: Course) -> Snapshot:
         """It stays as it is through the script's passes, unless those change what they have not."""
         manifest, tensors = Snapshot.of(self.for_a_twin(), course.encode())
-        changing = *self._changing_buffers().values(), *map(skeleton.local, self._changed_early)
+        buffers = (each for each in self.inventory.state().values() if each is not None)
+        changing = *buffers, *map(skeleton.local, self._changed_early)
         may_change = set(map(skeleton.identity, changing))
         kept = [
             each.clone()
@@ -353,8 +352,9 @@ class State:
         """A twin's. In the middle of a step, the rank keeps its own gradients."""
         tree = copy.tree(like=self.tree())
         self.setup.restore(tree.pop(_SETUP), may_shrink=True)
-        self._load_unsaved(tree.pop(_UNSAVED))
-        self._changing |= dict.fromkeys(tree.pop(_CHANGING))
+        self._gradients.load_flat(tree[_FLAT] if is_at_top else ())
+        del tree[_FLAT]
+        self.inventory.load(tree.pop(_UNSAVED), tree.pop(_CHANGING), tree.pop(_GROWING))
         for each, state in zip(self.objects, tree.values(), strict=False):
             if isinstance(each, torch.nn.Module):
                 _take_strides(each, state)
@@ -363,36 +363,22 @@ class State:
     def load_early(self, copy: Snapshot) -> None:
         """The same in `track`, after which the script may yet set up groups and flags itself."""
         tree = copy.tree(like=self.tree())
-        del tree[_SETUP], tree[_CHANGING]
-        self._load_unsaved(tree.pop(_UNSAVED))
+        del tree[_SETUP], tree[_FLAT]
+        self.inventory.load(tree.pop(_UNSAVED), tree.pop(_CHANGING), tree.pop(_GROWING))
         self._load_tree(tree, is_at_top=False)
-
-    def _load_unsaved(self, theirs: dict[str, torch.Tensor]) -> list[str]:
-        """Returns the names that fit. A cache grows with what its own replica has read."""
-        ours, holders = self._named_buffers(saved=False), self._holders_of_buffers(saved=False)
-        self._marked_unsaved, self._unsaved_digests, self._untouched = {}, {}, {}
-        fitting = [
-            path for path in theirs if path in ours and ours[path].shape == theirs[path].shape
-        ]
-        for path in fitting:
-            (module, name), own, value = holders[path], ours[path], theirs[path]
-            if is_writable(own):
-                own.detach().copy_(value)
-            elif own is module._buffers[name] and not own.equal(value := value.to(own, copy=True)):
-                module._buffers[name] = value
-        return fitting
 
     # For a checkpoint.
 
     def for_a_checkpoint(self, course: Course) -> Snapshot:
-        self._note_changed_buffers()
-        carried, zeroed = self._carried()
+        self.inventory.note_changes(by_content=True)
+        self.saved_step, (carried, zeroed) = course.step, self._gradients.carried()
         more: dict[str, Any] = {_CARRIED: carried, _ZEROED: zeroed, _SETUP: self.setup.changes()}
-        more |= {_UNSAVED: self._changing_unsaved(), _HELD: self.given.held()}
+        more |= {_UNSAVED: self.inventory.unsaved_state() | self._absent()}
+        more |= {_GROWING: sorted(self.inventory.growing), _HELD: self.given.held()}
         return Snapshot.of({**self.tree(), **more}, course.encode())
 
     def read(self, file: BinaryIO, is_final: bool = True) -> bool:
-        """Returns whether it holds a setup or gradients, which the script's next lines may undo."""
+        """Returns whether it holds what no digest covers, and the script's next lines may undo."""
         if _is_first_format(file):
             like = [each.state_dict() for each in self.objects]
             self._load_objects(first_format.arranged(first_format.decode(file.read())[2], like))
@@ -403,20 +389,20 @@ class State:
         snapshot.read_tensors(file, tensors := manifest.allocate(self.reusable()))
         tree = Snapshot(manifest, tensors).tree(like=self.tree())
         setup, carried = tree.pop(_SETUP), tree[_CARRIED] or tree.get(_ZEROED)
-        self._changing |= dict.fromkeys(self._load_unsaved(tree.pop(_UNSAVED, {})))
+        unsaved = tree.pop(_UNSAVED, {})
+        self.inventory.load(unsaved, unsaved, tree.pop(_GROWING, ()))
         if is_final:
             self.setup.restore(setup, may_shrink=False)
         self._load_tree(tree, is_at_top=True)
         if not is_final:
             self.setup.restore_early(setup)
         return not is_final and any(
-            [carried, setup["requires_grad"], *setup.get("counts", {}).values()]
+            [carried, unsaved, setup["requires_grad"], *setup.get("counts", {}).values()]
         )
 
     def _load_tree(self, tree: dict[str, Any], is_at_top: bool) -> None:
         loose, carried, held = tree.pop(_LOOSE), tree.pop(_CARRIED), tree.pop(_HELD, ())
         zeroed = tree.pop(_ZEROED, None)
-        self._keeps_gradients |= zeroed is not None
         try:
             self._load_objects(list(tree.values()))
         finally:
@@ -424,7 +410,7 @@ class State:
         for parameter, value in zip(self._loose(), loose, strict=True):
             parameter.detach().copy_(value)
         if is_at_top:
-            self._carry(carried, zeroed)
+            self._gradients.load(carried, zeroed)
         self.settle()
 
     def _load_objects(self, states: list[Any]) -> None:
@@ -440,51 +426,6 @@ class State:
                 misfits.append(error)
         if misfits:
             raise misfits[0]
-
-    def _carried(self) -> tuple[dict[int, torch.Tensor], list[int] | None]:
-        """With the places of the zeros. An optimizer steps on those, and not on None."""
-        keeps, carried, zeroed = self._keeps_gradients, {}, []
-        for index, each in enumerate(self.parameters() if self.unapplied or keeps else ()):
-            if each.grad is None or not (keeps or each in self.unapplied):
-                continue
-            if each in self.unapplied or each.grad.is_sparse or skeleton.local(each.grad).any():
-                carried[index] = each.grad
-            else:
-                zeroed.append(index)
-        return carried, zeroed if keeps else None
-
-    def _carry(self, gradients: dict[int, torch.Tensor], zeroed: list[int] | None) -> None:
-        parameters, zeros = self.parameters(), set(zeroed or ())
-        for index, parameter in enumerate(parameters):
-            held, wanted = parameter.grad, gradients.get(index)
-            if index in zeros and not self._is_the_scripts(parameter):
-                parameter.grad = torch.zeros_like(parameter, dtype=summed_as(parameter))
-            elif not self._is_the_scripts(parameter) or (wanted is not None and wanted.is_sparse):
-                parameter.grad = wanted
-            elif wanted is None:
-                held.zero_()
-            else:
-                held.copy_(wanted)
-        self.unapplied = {parameters[index] for index in gradients}
-
-    def keep_room_for_gradients(self) -> None:
-        ours = [each for each in self.parameters() if not self._is_the_scripts(each)]
-        memory.keep_room_for_gradients(ours)
-
-    def _is_the_scripts(self, parameter: torch.Tensor) -> bool:
-        """Whether it may reach that gradient by another name, or a buffer that it is a view of."""
-        if parameter.grad is None or parameter.grad._base is not None:
-            return parameter.grad is not None
-        return self._held.get(parameter) == id(parameter.grad)
-
-    def _held_gradients(self) -> dict[torch.Tensor, int]:
-        """Between steps: those that something else than their parameters refers to."""
-        found = [each for each in self.parameters() if type(each.grad) is torch.Tensor]
-        if not found:
-            return {}
-        (plain := torch.zeros(1)).grad = torch.zeros(1)
-        held = (p for p in found if sys.getrefcount(p.grad) > sys.getrefcount(plain.grad))
-        return {each: id(each.grad) for each in held if not each.grad.is_sparse}
 
     def _in_modules(self) -> Iterator[torch.Tensor]:
         return (parameter for module in self.modules for parameter in module.parameters())
@@ -512,6 +453,26 @@ def _is_first_format(file: BinaryIO) -> bool:
     return first == bytes([first_format.FORMAT])
 
 
+def _is_finite(tensor: torch.Tensor) -> bool:
+    return skeleton.are_finite([tensor])
+
+
+def _has_nan(tensor: torch.Tensor) -> bool:
+    return bool(tensor.isnan().any())
+
+
+def _holds_unsynced_gradients(module: Any) -> bool:
+    state = module._get_fsdp_state()
+    groups = getattr(state, "_fsdp_param_groups", None)  # older releases have only one
+    for group in filter(None, [state._fsdp_param_group] if groups is None else groups):
+        for each in group.fsdp_params:
+            whole = getattr(getattr(each, "_unsharded_param", None), "grad", None)
+            is_held = whole is not None or each.unsharded_accumulated_grad is not None
+            if (is_held and not group.reduce_grads) or group._partial_reduce_output is not None:
+                return True
+    return False
+
+
 def _names(objects: Sequence[object]) -> Iterator[str]:
     """For people, and for finding a tensor to read into. Objects are matched by their order."""
     seen: Counter[str] = Counter()
@@ -522,6 +483,7 @@ def _names(objects: Sequence[object]) -> Iterator[str]:
 
 def _load_object(each: Stateful, state: Any) -> None:
     if isinstance(each, torch.nn.Module):
+        _prune_alike(each, state)
         _reshape_buffers(each, state)
     groups = [(holder, holder.param_groups) for holder in _holders_of_groups(each)]
     wanted = snapshot.elements(state)
@@ -533,6 +495,20 @@ def _load_object(each: Stateful, state: Any) -> None:
     if groups and snapshot.elements(each.state_dict()) < wanted:
         name = type(each).__name__
         raise ValueError(f"{name}.load_state_dict drops tensors that its state_dict gave")
+
+
+def _prune_alike(root: torch.nn.Module, saved: Any) -> None:
+    """A new process has missed the lines that began a parameter's pruning, or made it final."""
+    for prefix, module in root.named_modules():
+        start = f"{prefix}." if prefix else ""
+        for name in list(module._parameters.keys()):
+            plain = name.removesuffix("_orig")
+            if start + name in saved:
+                continue
+            if f"{start}{name}_orig" in saved and f"{start}{name}_mask" in saved:
+                prune.identity(module, name)
+            elif start + plain in saved and hasattr(module, f"{plain}_mask"):
+                prune.remove(module, plain)
 
 
 def _reshape_buffers(root: torch.nn.Module, saved: Any) -> None:

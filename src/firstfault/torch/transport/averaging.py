@@ -149,6 +149,8 @@ class Averager:
         self._passes = Passes(parameters)
 
     def after_backward(self, parameter: torch.Tensor) -> None:
+        if parameter.is_cuda and torch.cuda.is_current_stream_capturing():
+            return  # nothing has been computed, and nothing may wait for the device
         if self._passes.note(parameter) and self._buckets:
             self._buckets.send_ready(self._passes)
 

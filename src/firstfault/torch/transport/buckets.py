@@ -233,7 +233,9 @@ def _stamp(parameter: torch.Tensor) -> Stamp:
 
 def _checksums(parameters: Sequence[torch.Tensor]) -> list[checksums.Checksum]:
     """Of their gradients, to show the changes that a version misses."""
-    parts = [skeleton.local(p.grad) if _stamp(p) else torch.empty(0) for p in parameters]
+    parts = [
+        skeleton.local(p.grad) if _stamp(p) else torch.empty(0, device="cpu") for p in parameters
+    ]
     return checksums.begin(parts)
 
 

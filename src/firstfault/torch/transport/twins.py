@@ -36,7 +36,7 @@ class Twins:
             return [data]
         while True:
             padded = bytearray((_LENGTH.pack(len(data)) + data)[: self._width].ljust(self._width))
-            whole = torch.empty(len(group.ranks), self._width, dtype=torch.uint8)
+            whole = torch.empty(len(group.ranks), self._width, dtype=torch.uint8, device="cpu")
             part = torch.frombuffer(padded, dtype=torch.uint8)
             self.wait_for(group.gather(whole, part))
             rows = list(whole.numpy())
@@ -54,12 +54,12 @@ class Twins:
         lengths = [msgspec.msgpack.decode(each).get(group.index, 0) for each in told]
         ordered = [parts.get(place, b"") for place in places]
         sent = torch.frombuffer(bytearray(b"".join([*ordered, b"."])), dtype=torch.uint8)[:-1]
-        received = torch.empty(sum(lengths), dtype=torch.uint8)
+        received = torch.empty(sum(lengths), dtype=torch.uint8, device="cpu")
         self.wait_for(group.swap((received, lengths), (sent, list(map(len, ordered)))))
         return [each.numpy().tobytes() for each in received.split(lengths)]
 
     def broadcast(self, data: bytes, root: int) -> bytes:
-        length = torch.tensor([len(data)])
+        length = torch.tensor([len(data)], device="cpu")
         self.overwrite([length], root)
         padded = bytearray(data if self.group.index == root else int(length)) + b"."
         self.overwrite([torch.frombuffer(padded, dtype=torch.uint8)], root)

@@ -1,0 +1,172 @@
+"""The gradients that a step begins with, and how an attempt that does not count gives them back.
+
+Passes may reach a gradient by another name, or only by its address, as a CUDA graph does. So one
+that outlasts the passes is put back in place. One that must read as None again, but whose memory
+something else may know, is *shelved*: if later passes write there, it is the gradient once more.
+"""
+
+import sys
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+
+import torch
+
+from firstfault.torch import skeleton
+from firstfault.torch.state import memory
+from firstfault.torch.transport.buckets import summed_as
+
+
+class Gradients:
+    def __init__(self, parameters: Callable[[], list[torch.Tensor]]) -> None:
+        self._parameters = parameters
+        # Parameters whose gradients have been averaged, and that no optimizer has stepped since.
+        # A loop that accumulates over several steps carries those, so they are state too.
+        self.unapplied: set[torch.Tensor] = set()
+        self.marked: dict[int, torch.Tensor] = {}
+        self.marked_zeroed: list[int] | None = None
+        self._carriers: dict[tuple[object, ...], torch.Tensor] = {}
+        self._marked_flat: dict[tuple[object, ...], torch.Tensor] = {}  # of those, unless zero
+        self._are_kept = False  # one that was applied has outlasted the next passes
+        self._shelved: dict[torch.Tensor, torch.Tensor] = {}
+        self._held = self._held_by_the_script()
+
+    def carriers(self, gradients: Sequence[torch.Tensor]) -> list[torch.Tensor]:
+        """Stand-ins for parameters, whose `.grad` are these."""
+        known, parts = self._carriers, map(skeleton.local, gradients)
+        self._carriers = {}
+        for part in (each.detach() for each in parts):
+            key = skeleton.identity(part)
+            self._carriers[key] = carrier = known[key] if key in known else part.detach()
+            carrier.grad = part
+        return list(self._carriers.values())
+
+    def mark(self) -> None:
+        self._held = self._held_by_the_script()
+        carried, self.marked_zeroed = self.carried()
+        self.marked = {index: each.clone() for index, each in carried.items()}
+        self._marked_flat = {k: c.grad.clone() for k, c in self._carriers.items() if c.grad.any()}
+        for each in self._parameters():
+            if each.grad is not None:
+                each.grad.firstfault_was_applied = each not in self.unapplied
+                each.grad.firstfault_version = each.grad._version
+
+    def note_passes(self) -> None:
+        shelved, self._shelved = self._shelved, {}
+        unset = {each: old for each, old in shelved.items() if each.grad is None}
+        is_captured = len(unset) == len(shelved) and any(old.any() for old in unset.values())
+        for each, old in unset.items():
+            if is_captured or old.any():
+                each.grad = old
+                old.firstfault_was_applied = old.firstfault_is_fixed = True
+        gradients = [each.grad for each in self._parameters() if each.grad is not None]
+        for each in gradients:
+            if getattr(each, "firstfault_version", None) == each._version:
+                each.firstfault_is_fixed = True  # if the passes wrote to it, they did so by address
+        self._are_kept |= any(getattr(g, "firstfault_was_applied", False) for g in gradients)
+
+    def carried(self) -> tuple[dict[int, torch.Tensor], list[int] | None]:
+        """With the places of the zeros. An optimizer steps on those, and not on None."""
+        keeps, carried, zeroed = self._are_kept, {}, []
+        for index, each in enumerate(self._parameters() if self.unapplied or keeps else ()):
+            if each.grad is None or not (keeps or each in self.unapplied):
+                continue
+            if each in self.unapplied or each.grad.is_sparse or skeleton.local(each.grad).any():
+                carried[index] = each.grad
+            else:
+                zeroed.append(index)
+        return carried, zeroed if keeps else None
+
+    def flat(self) -> list[torch.Tensor | None]:
+        """What the buffers that `reduce()` is given held at the top. None stands for zeros."""
+        return [self._marked_flat.get(key) for key in self._carriers]
+
+    def load_flat(self, values: Sequence[torch.Tensor | None]) -> None:
+        for carrier, value in zip(self._carriers.values(), values, strict=False):
+            if value is None:
+                carrier.grad.zero_()
+            elif value.shape == carrier.shape:
+                carrier.grad.copy_(value)
+
+    def rewind(self) -> None:
+        self.load_flat(self.flat())
+        self.load(self.marked, self.marked_zeroed)
+
+    @contextmanager
+    def as_marked(self) -> Iterator[None]:
+        now = [(each, each.grad) for each in self._parameters()]
+        unapplied, shelved, self._shelved = self.unapplied, self._shelved, {}
+        for parameter, _ in now:
+            parameter.grad = None
+        self.load(self.marked, self.marked_zeroed)
+        try:
+            yield
+        finally:
+            for parameter, gradient in now:
+                parameter.grad = gradient
+            self.unapplied, self._shelved = unapplied, shelved
+
+    @torch.no_grad()  # type: ignore[untyped-decorator]
+    def load(self, gradients: dict[int, torch.Tensor], zeroed: list[int] | None) -> None:
+        parameters, zeros = self._parameters(), set(zeroed or ())
+        self._are_kept |= zeroed is not None
+        self._shelve(parameters)
+        for index, parameter in enumerate(parameters):
+            wanted = gradients.get(index)
+            if parameter in self._shelved and (wanted is not None or index in zeros):
+                parameter.grad = self._shelved.pop(parameter)
+            if parameter.grad is None and index in zeros:
+                parameter.grad = torch.zeros_like(parameter, dtype=summed_as(parameter))
+            elif parameter.grad is None or (wanted is not None and wanted.is_sparse):
+                parameter.grad = wanted
+            elif wanted is None:
+                parameter.grad.zero_()
+            else:
+                parameter.grad.copy_(wanted)
+        self.unapplied = {parameters[index] for index in gradients}
+
+    def keep_room(self) -> None:
+        self._shelve(parameters := self._parameters())
+        memory.keep_room_for_gradients([each for each in parameters if each.grad is None])
+
+    def _shelve(self, parameters: Sequence[torch.Tensor]) -> None:
+        """Takes away every gradient but the script's."""
+        ours = [p for p in parameters if p.grad is not None and not self._is_the_scripts(p)]
+        captured = _memory_of_graphs() if any(each.is_cuda for each in ours) else []
+        for parameter in ours:
+            old, parameter.grad = parameter.grad, None
+            is_plain = type(old) is torch.Tensor and not old.is_sparse
+            if is_plain and (_has_an_alias(old) or any(old.data_ptr() in s for s in captured)):
+                self._shelved[parameter] = old.detach().zero_()
+
+    def _is_the_scripts(self, parameter: torch.Tensor) -> bool:
+        """Whether it is a view, has another name, or has outlasted passes that never named it."""
+        gradient = parameter.grad
+        return not gradient.is_sparse and (
+            gradient._base is not None
+            or hasattr(gradient, "firstfault_is_fixed")
+            or self._held.get(parameter) == id(gradient)
+        )
+
+    def _held_by_the_script(self) -> dict[torch.Tensor, int]:
+        """Between steps: those that something else than their parameters refers to."""
+        found = [each for each in self._parameters() if type(each.grad) is torch.Tensor]
+        if not found:
+            return {}
+        (plain := torch.zeros(1, device="cpu")).grad = torch.zeros(1, device="cpu")
+        held = (p for p in found if sys.getrefcount(p.grad) > sys.getrefcount(plain.grad))
+        return {each: id(each.grad) for each in held}
+
+
+def _has_an_alias(tensor: torch.Tensor) -> bool:
+    def users(each: torch.Tensor) -> int:
+        return int(torch._C._storage_Use_Count(each.untyped_storage()._cdata))
+
+    return users(tensor) > users(torch.zeros(1, device="cpu"))
+
+
+def _memory_of_graphs() -> list[range]:
+    """What was allocated in a capture lies in a pool of its own."""
+    if torch.cuda.get_allocator_backend() != "native":
+        return []
+    private = (each for each in torch.cuda.memory_snapshot() if any(each["segment_pool_id"]))
+    return [range(each["address"], each["address"] + each["total_size"]) for each in private]

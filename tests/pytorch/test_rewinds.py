@@ -1,0 +1,274 @@
+"""An attempt that does not count leaves no trace, and every copy of the state is whole."""
+
+import copy
+import io
+import math
+
+import pytest
+
+torch = pytest.importorskip("torch")
+
+from torch.nn.utils import prune  # noqa: E402
+
+from firstfault.torch import Counts, RefusalError  # noqa: E402
+from firstfault.torch.checks import results, sketches, sums  # noqa: E402
+from firstfault.torch.checks.withheld import Withheld  # noqa: E402
+from firstfault.torch.loop.course import Course  # noqa: E402
+from firstfault.torch.state.tracked import State  # noqa: E402
+from firstfault.torch.transport.averaging import Average, Offer  # noqa: E402
+from tests.pytorch.test_state import through_a_file  # noqa: E402
+
+SAVED = pytest.mark.parametrize("persistent", [True, False])
+
+
+def holding(value, persistent=True):
+    module = torch.nn.Linear(2, 2)
+    module.register_buffer("kept", value, persistent=persistent)
+    return module, State([module], [])
+
+
+def attempts(state, passes, dropped=2):
+    """As a loop's first step has them. The last one counts."""
+    for attempt in range(dropped + 1):
+        state.mark(by_content=attempt == 0)
+        passes()
+        state.note_early_changes()
+        state.rewind() if attempt < dropped else None
+
+
+def from_a_twin(source, target):
+    target.load(copy.deepcopy(source.snapshot(Course())))
+
+
+COPIES = pytest.mark.parametrize("send", [through_a_file, from_a_twin])
+
+
+@pytest.mark.parametrize("captured", ["before the loop", "in a dropped attempt"])
+@pytest.mark.parametrize("loads", [False, True])
+def test_passes_that_write_gradients_by_address_still_reach_them(captured, loads):
+    (module, state), addresses = holding(None), []
+
+    def replay():
+        if not addresses:
+            module(torch.ones(2)).square().sum().backward()
+            addresses.append(module.bias.grad.data)
+        addresses[0].fill_(7)
+
+    replay() if captured == "before the loop" else None
+    through_a_file(holding(None)[1], state) if loads else None
+    attempts(state, replay)
+    assert module.bias.grad.tolist() == [7, 7]
+
+
+def test_a_gradient_with_an_alias_still_reads_as_none_if_the_next_passes_give_none():
+    module, state = holding(None)
+    state.mark()
+    module(torch.ones(2)).square().sum().backward()
+    alias = module.bias.grad.data
+    state.note_early_changes(), state.rewind(), state.mark(), state.note_early_changes()
+    assert module.bias.grad is None and alias is not None
+
+
+def test_flat_gradients_keep_what_earlier_steps_added_and_no_repeat():
+    (_, state), flat = holding(None), torch.zeros(2)
+    for step in (1, 2):
+        attempts(state, lambda: state.carriers([flat.add_(1)]))
+        assert flat.tolist() == [step, step]
+
+
+@SAVED
+@pytest.mark.parametrize("first", [None, torch.zeros(0)], ids=["None", "empty"])
+def test_a_buffer_that_grows_keeps_no_repeat(persistent, first):
+    module, state = holding(first, persistent)
+
+    def grow():
+        module.kept = torch.ones(1 + (0 if module.kept is None else len(module.kept)))
+
+    attempts(state, grow), attempts(state, grow, dropped=1)
+    target, theirs = holding(first, persistent)
+    through_a_file(state, theirs)
+    assert len(module.kept) == len(target.kept) == 2
+
+
+@pytest.mark.parametrize("first", [None, torch.zeros(2), torch.zeros(1)], ids=str)
+def test_a_table_that_is_filled_once_outlasts_rewinds(first):
+    (module, state), filled = holding(first, persistent=False), []
+
+    def fill():
+        if not filled:
+            module.kept, filled[:] = torch.ones(2), [True]
+        assert module.kept.tolist() == [1, 1]
+
+    attempts(state, fill, dropped=4)
+
+
+@SAVED
+def test_a_cache_stays_as_long_as_its_module_says(persistent):
+    module, state = holding(torch.zeros(1), persistent)
+    module.length, lengths = 1, iter([3, 5, 4, 5])
+
+    def read():
+        if (length := next(lengths)) > module.length:
+            module.kept, module.length = torch.zeros(length), length
+        assert len(module.kept) >= length
+
+    attempts(state, read, dropped=3)
+
+
+def test_an_attempt_that_began_on_a_dropped_ones_running_buffer_is_known_not_to_count():
+    (module, state), seen = holding(torch.zeros(()), persistent=False), []
+    state.mark(by_content=True), state.note_early_changes()
+    for _ in range(3):
+        state.mark()
+        module.kept += 1
+        state.note_early_changes()
+        seen.append((module.kept.item(), state.inventory.are_tainted))
+        state.rewind()
+    assert seen == [(1, False), (2, True), (1, False)]
+
+
+def test_a_checkpoint_has_a_buffer_that_changes_only_through_data_after_the_passes():
+    (module, state), (target, theirs) = (holding(torch.zeros(()), False) for _ in range(2))
+    attempts(state, int)
+    module.kept.data.add_(1)
+    state.for_a_checkpoint(Course()).write(file := io.BytesIO())
+    file.seek(0)
+    assert theirs.read(file, is_final=False)  # so it is read again after a line that resets it
+    assert target.kept == 1
+
+
+@COPIES
+def test_a_buffer_that_is_none_between_steps_is_loaded_as_none(send):
+    target, theirs = holding(torch.ones(4))
+    send(holding(None)[1], theirs)
+    assert target.kept is None
+
+
+@COPIES
+@pytest.mark.parametrize("is_final", [False, True])
+def test_a_new_process_fits_a_model_that_has_been_pruned(send, is_final):
+    source, target = torch.nn.Linear(4, 2), torch.nn.Linear(4, 2)
+    ours, theirs = (State([m, torch.optim.SGD(m.parameters())], []) for m in (source, target))
+    prune.l1_unstructured(source, "weight", 0.5)
+    prune.remove(source, "weight") if is_final else None
+    send(ours, theirs)
+    assert [p.tolist() for p in theirs.parameters()] == [p.tolist() for p in ours.parameters()]
+    assert target(torch.ones(4)).equal(source(torch.ones(4)))
+
+
+@SAVED
+@pytest.mark.parametrize("first", [1.0, math.inf])
+def test_a_running_buffer_that_has_become_nan_is_not_saved(persistent, first):
+    module, state = holding(torch.tensor(first), persistent)
+    assert not state.not_finite()
+    attempts(state, lambda: module.kept.fill_(math.nan))
+    assert "kept" in state.not_finite()
+
+
+@SAVED
+def test_a_mask_that_the_first_pass_makes_is_saved(persistent):
+    module, state = holding(None, persistent)
+    attempts(state, lambda: setattr(module, "kept", torch.tensor([0, -math.inf])))
+    assert not state.not_finite()
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+@pytest.mark.parametrize("ends", [State.rewind, State.note_early_changes])
+def test_a_shake_moves_the_weights_only_while_the_passes_run(dtype, ends):
+    state = State([torch.nn.Linear(8, 8).to(dtype)], [])
+    before = state.digest()
+    state.mark(), state.shake(1, is_rough=False)
+    assert state.digest() != before
+    ends(state)
+    assert state.digest() == before and not state.passes_change_weights
+
+
+@pytest.mark.parametrize("autocasts", [False, True])
+def test_autocast_shows_in_the_gradients_of_float32_weights(autocasts):
+    torch.manual_seed(0)
+    model = torch.nn.Linear(32, 32)
+    for _ in range(3):
+        with torch.autocast("cpu", torch.bfloat16, enabled=autocasts):
+            loss = model(torch.randn(8, 32)).square().mean() / 3
+        loss.backward()
+    assert sketches.is_rough([model.weight.grad, None]) == autocasts
+
+
+def test_a_scaler_is_found_inside_a_wrapper():
+    scaler = torch.amp.GradScaler("cpu")
+    wrapper = type("Wrapper", (), {"state_dict": lambda _: {"inner": scaler.state_dict()}})()
+    assert State([wrapper], []).has_a_scaler()
+    assert not State([torch.amp.GradScaler("cpu", enabled=False)], []).has_a_scaler()
+
+
+def test_a_twins_result_brings_the_own_state_that_its_passes_left():
+    right, wrong = Counts(baseline=0.5), Counts(baseline=1e8)
+    twin, loser = State([], [right]), State([], [wrong])
+    offer = Offer([], [], None, loser.own.close(), {})
+    assert results.take(results.pack([], twin, {}), offer, loser).own == twin.own.close()
+    assert wrong.baseline == 0.5
+
+
+def test_the_others_mean_reaches_master_weights_in_place_of_a_nan():
+    weight, master = torch.ones(2, dtype=torch.bfloat16), torch.ones(2)
+    offer = Offer([weight, master], [], None, b"", {})
+    plain, clean = (Average(offer, [], {0: weight * each}, []) for each in (math.nan, 0.5))
+    (withheld := Withheld(plain)).show(clean, int)
+    master.grad, weight.grad = weight.grad.float(), None
+    torch.optim.SGD([master], 1.0).step()
+    withheld.end()
+    assert (master.tolist(), weight.grad) == ([0.5, 0.5], None)
+
+
+@pytest.mark.parametrize("error", [1.0, 3.0])
+def test_the_sum_of_a_step_with_a_sparse_gradient_is_checked(error):
+    table = torch.nn.Embedding(4, 2, sparse=True)
+    table(torch.tensor([1, 3])).sum().backward()
+    part = sums.part_of(sketches.measure([table.weight.grad]), [table.weight])
+    mean = Average(Offer([table.weight], [], None, b"", {}), [], {0: table.weight.grad * error}, [])
+    assert sums.adds_up([part, part], mean) == (error == 1)
+
+
+def test_gradients_that_fsdp2_has_not_synced_are_refused():
+    from torch.distributed.device_mesh import init_device_mesh
+    from torch.distributed.fsdp import fully_shard
+
+    dist = torch.distributed
+    dist.init_process_group("gloo", store=dist.HashStore(), rank=0, world_size=1)
+    try:
+        model = fully_shard(torch.nn.Linear(2, 2), mesh=init_device_mesh("cpu", (1,)))
+        state = State([model], [])
+
+        def passes(*syncs):
+            for each in syncs:
+                model.set_requires_gradient_sync(each)
+                model(torch.ones(1, 2)).square().sum().backward()
+
+        attempts(state, lambda: passes(False, True))
+        with pytest.raises(RefusalError, match="set_requires_gradient_sync"):
+            attempts(state, lambda: passes(False))
+    finally:
+        dist.destroy_process_group()
+
+
+@pytest.mark.xfail(strict=True, reason="weights are hashed at the top of a loop's first step alone")
+def test_a_later_change_of_a_large_weight_through_data_is_not_sent_to_a_joiner():
+    state = State([model := torch.nn.Linear(64, 64)], [])
+    attempts(state, int)
+    for _ in range(2):
+        state.mark()
+        before, at_top = model.weight.clone(), state.snapshot(Course())
+        model.weight.data.mul_(0.5)
+        state.note_early_changes()
+    assert at_top.tree()["Linear"]["weight"].equal(before)
+
+
+@pytest.mark.xfail(strict=True, reason="until an optimizer steps, the loop may be one that skips")
+def test_the_first_update_in_place_of_a_nan_is_clipped():
+    offer = Offer([weight := torch.zeros(1)], [], None, b"", {})
+    plain, clean = (Average(offer, [], {0: weight + each}, []) for each in (math.nan, 9))
+    (withheld := Withheld(plain)).show(clean, int)
+    torch.nn.utils.clip_grad_norm_([weight], 1.0)
+    torch.optim.SGD([weight], 1.0).step()
+    withheld.end()
+    assert weight.abs() <= 1

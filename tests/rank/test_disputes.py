@@ -1,0 +1,172 @@
+"""Trust in a replica lasts, and nobody is punished for what a sound host could have computed."""
+
+import math
+
+import numpy as np
+import pytest
+
+from firstfault.attribution.bundle import Bundle
+from firstfault.attribution.rules import attribute
+from firstfault.evidence.comparisons import Lost
+from firstfault.job.view import View
+from firstfault.rank.driver.doubt import Doubt
+from firstfault.rank.numbers import summary
+from firstfault.rank.numbers.review import PATROL_STEPS
+from tests.rank.test_review import SIZES, Job, sound
+
+
+def broken(error, *replicas):
+    return lambda by, *_: error if by in replicas else 1.0
+
+
+def claims(job):
+    lost = (Lost(replica, each.latest) for replica, each in enumerate(job.losses) if each.latest)
+    bundles = (Bundle(job=job.spec, views=(View(),), events=(), lost=each) for each in lost)
+    return {each.lost.replica: verdict.claim for each in bundles if (verdict := attribute(each))}
+
+
+def next_loop(job):
+    job.memory = job.memory.afresh(job.memory.loop + 1)
+
+
+def patrol(job):
+    job.step += -job.step % PATROL_STEPS
+    return job.train()
+
+
+def test_two_joiners_do_not_outvote_the_survivor():
+    job = Job(3, broken(2.0, 1, 2))
+    job.new = {1, 2}
+    assert job.train(witnesses=[1, 2]) == {0: 1.0}
+    assert (job.failed, job.losers) == ({1, 2}, set())
+
+
+@pytest.mark.parametrize("error", [-1.0, 1.05, -50.0])
+def test_a_replica_that_has_matched_does_not_differ_by_design_in_the_next_loop(error):
+    job = Job(3, broken(error, 1))
+    next_loop(job)
+    assert job.train() == sound(3)
+    assert (claims(job), job.memory.is_verified) == ({1: "fault"}, True)
+
+
+@SIZES
+def test_a_later_loop_may_still_read_by_replica(replicas):
+    job = Job(replicas, lambda by, *_: 1 + by / 2)
+    job.new = {1}
+    next_loop(job)
+    assert job.train() == {r: 1 + r / 2 for r in range(replicas)}
+    assert (job.failed, job.losers, job.memory.unverified) == (set(), set(), summary.DIFFER)
+
+
+def test_a_replica_that_has_lost_has_no_gradient_applied_unchecked():
+    job = Job(3, broken(1.05, 1))
+    patrol(job)
+    assert [job.train() for _ in range(10)] == [sound(3)] * 10
+
+
+def test_a_shard_that_only_differs_goes_by_the_flag_of_another():
+    spiking, job = Job(2, broken(1e3, 1)), Job(2, broken(1.5, 1))
+    spiking.train()
+    told = Doubt(spiking.review.doubt.repeats, flagged=spiking.review.doubt.flagged)
+    assert job.train(other_shard=told) == sound(2)
+    assert job.memory.is_verified
+
+
+def test_gradients_that_shrink_do_not_make_the_sound_twin_stand_out():
+    job, losers = Job(2, broken(0.01, 1)), set()
+    while job.step < PATROL_STEPS + 3:
+        assert job.train()[0] == 1.0
+        losers |= job.losers
+    assert (losers, claims(job), job.train()) == ({1}, {1: "origin"}, sound(2))
+
+
+@pytest.mark.parametrize("replicas", [3, 5])
+def test_two_results_that_are_not_finite_outvote_nobody(replicas):
+    job = Job(replicas, broken(math.nan, 0, 1))
+    assert (patrol(job), job.losers) == (sound(replicas), {0, 1})
+
+
+def test_more_spikes_than_can_be_tested_at_once_are_all_replaced():
+    job = Job(12, broken(1e3, 0, 2, 4, 6, 8))
+    assert job.train() == sound(12)
+
+
+def test_a_lone_replica_tries_once_more_in_a_later_loop_too():
+    job = Job(2, lambda _, __, times: 1e6 if times == 1 else 1.0)
+    job.replicas = range(1)
+    next_loop(job)
+    assert job.train() == sound(1)
+
+
+@pytest.mark.parametrize("error", [math.nan, 1e3])
+def test_two_replicas_that_have_parted_still_test_each_other_and_are_compared_again(error):
+    job = Job(2, broken(1.05, 1))
+    patrol(job), next_loop(job), job.train()
+    job.compute = broken(error, 1)
+    assert (job.train(), job.memory.unverified) == (sound(2), summary.PARTED)
+    job.compute = broken(1.0)
+    patrol(job)
+    assert job.memory.is_verified
+
+
+@SIZES
+@pytest.mark.parametrize("when", ["at the first step", "in a patrol", "as a witness"])
+def test_what_a_shake_moves_as_far_is_rounding(replicas, when):
+    job = Job(replicas, broken(1.2, 1), calibrates=when != "at the first step")
+    job.reach, job.new = 0.2, {1} if when == "as a witness" else set()
+    job.train(witnesses=[1]) if job.new else patrol(job)
+    assert (job.failed, job.losers, job.new, job.memory.is_verified) == (set(), set(), set(), True)
+    assert (patrol(job)[1], job.rounds) == (1.2, 2)
+    job.compute = broken(10.0, 1)
+    assert job.train() == sound(replicas)
+
+
+@pytest.mark.parametrize("replicas", [2, 3])
+@pytest.mark.parametrize("share", [0.02, 0.1, 0.3])
+@pytest.mark.parametrize("size", [0.9, -1.0, 20.0])
+def test_a_scripts_own_rare_draws_convict_nobody(replicas, share, size):
+    for seed in range(3):
+        chance = np.random.default_rng(seed)
+        job = Job(replicas, lambda *_, chance=chance: size if chance.random() < share else 1.0)
+        for _ in range(30):
+            assert len(patrol(job)) == len(job.train()) == replicas
+        assert set(claims(job).values()) <= ({"origin"} if size > 5 else set())
+
+
+def test_small_slips_that_keep_to_one_replica_name_it():
+    chance = np.random.default_rng(0)
+    job = Job(3, lambda by, *_: 1.05 if by == 1 and chance.random() < 0.3 else 1.0)
+    for _ in range(10):
+        patrol(job), job.train()
+    assert claims(job) == {1: "origin"}
+
+
+@pytest.mark.xfail(strict=True, reason="no twin is left to repeat its batch")
+def test_a_lasting_error_that_begins_in_a_lone_replica_is_not_applied():
+    job = Job(2, broken(1e3, 0))
+    job.replicas = range(1)
+    assert job.train() != {0: 1e3}
+
+
+@pytest.mark.xfail(strict=True, reason="it may differ by design")
+def test_an_error_from_the_first_step_on_is_not_applied():
+    assert Job(3, broken(10.0, 1), calibrates=False).train() == sound(3)
+
+
+@pytest.mark.xfail(strict=True, reason="two results give no majority")
+def test_a_small_error_in_one_of_two_replicas_is_not_applied():
+    assert patrol(Job(2, broken(1.05, 1))) == sound(2)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="only a patrol computes a gradient that is not flagged twice"
+)
+def test_a_small_error_between_patrols_is_not_applied():
+    assert Job(3, broken(1.05, 1)).train() == sound(3)
+
+
+@pytest.mark.xfail(strict=True, reason="a broken host leaves the same evidence")
+def test_a_script_that_begins_to_differ_in_one_replica_convicts_no_host():
+    job = Job(3, lambda replica, *_: 0.5 if replica == 0 else 1.0)
+    patrol(job)
+    assert "fault" not in claims(job).values()
