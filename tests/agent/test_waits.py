@@ -130,3 +130,40 @@ def test_a_rank_within_its_allowance_is_looked_at_for_when_a_coordinator_asks():
     assert not driver.snapshots()
     driver.do("on_message", "c0", Ask(refresh=True))
     assert blocked(driver) == [("file", "/data/shard-7"), ("unknown", "")]
+
+
+@pytest.mark.parametrize("statement", ["time.sleep(600)", "threading.Event().wait()"])
+def test_a_process_that_never_runs_is_seen_not_to(tmp_path, statement):
+    with blocked_in(statement, tmp_path) as rank:
+        reader = WaitReader(rank.pid)
+        assert until(lambda: reader.read().unwoken_s > 0.2)
+        rank.send_signal(signal.SIGSTOP)  # which wakes it
+        assert until(lambda: reader.read().unwoken_s < 0.2)
+
+
+@pytest.mark.parametrize(
+    ("unwoken_s", "is_declared", "is_dormant"),
+    [(45, False, True), (45, True, False), (1, False, False)],
+)
+def test_a_rank_that_does_not_run_within_an_undeclared_allowance_is_reported(
+    unwoken_s, is_declared, is_dormant
+):
+    inventory = NoInventory()
+    inventory.wait = lambda *_: Wait(unwoken_s=unwoken_s)
+    driver = Driver.training(inventory=inventory)
+    driver.block(0, pending=(), allowed_s=600.0, is_declared=is_declared)
+    driver.wait(49)
+    assert not driver.snapshots()
+    driver.wait(2)
+    assert [shot.positions[0].dormant for shot in driver.snapshots()] == [True] * is_dormant
+
+
+@pytest.mark.parametrize("statement", ["open(FIFO)", "os.read(os.open(FIFO, os.O_RDWR), 1)"])
+def test_a_wait_for_a_file_is_seen_without_leave_to_read_the_call(tmp_path, monkeypatch, statement):
+    with blocked_in(statement, tmp_path) as rank:
+        assert until(lambda: WaitReader(rank.pid).read().name == str(tmp_path / "fifo"))
+        with open(f"/proc/{rank.pid}/wchan") as wchan:
+            if wchan.read() in ("", "0"):
+                pytest.skip("this kernel does not say where a process sleeps")
+        monkeypatch.setattr("firstfault.agent.shell.waits._call", lambda _: [])
+        assert until(lambda: WaitReader(rank.pid).read().on == "file")

@@ -123,3 +123,31 @@ def test_dead_paths_that_meet_at_one_host_name_it(senders, answer):
         stuck = (Resending("h2", 0.0, LONG),) * (rank in senders)
         scene.report(rank, dp(0), probes=probes, resending=stuck)
     assert scene.answer() == answer
+
+
+@pytest.mark.parametrize(
+    ("dormant", "twin_step", "has_finishes", "named"),
+    [
+        ((2,), 9, False, True),
+        ((2,), 8, True, True),
+        ((2,), 8, False, False),
+        ((2, 4), 9, False, False),
+        ((), 9, True, False),
+    ],
+)
+def test_an_undeclared_allowance_delays_only_the_plan_for_a_rank_that_does_not_run(
+    dormant, twin_step, has_finishes, named
+):
+    scene = Scene(timeout_s=600)
+    scene.report(0, step=twin_step, still_s=0.0)
+    for rank in (2, 4):
+        edit_positions(
+            scene, scene.report(rank, still_s=51), {"allowed_s": 600.0, "dormant": rank in dormant}
+        )
+    verdict = scene.verdict(has_finishes=has_finishes)
+    found = (
+        [(each.hosts, each.trouble, each.may_resume) for each in verdict.findings]
+        if verdict
+        else []
+    )
+    assert found == [(("h2",), "starting", True)] * named

@@ -1,17 +1,22 @@
 """Faults that leave the same reports as something else, and so get an answer that says so."""
 
+from functools import cache
+
 import pytest
 
+from firstfault.sim.checker.run import Run
 from firstfault.sim.physical.physics import Physics
 from firstfault.sim.virtual.host import Kernel
 from firstfault.sim.virtual.network import Network
+from firstfault.sim.virtual.run import run
 from tests.virtual.scenes import fault, outcome_of, scene
 from tests.virtual.test_innocents import REAL, answers, blind, hang_among_dead_agents
 
 known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
 
-def test_a_path_that_drops_only_the_jobs_traffic_has_both_ends_named(monkeypatch):
+@pytest.fixture
+def probes_pass(monkeypatch):
     probe = Network.probe
 
     def passing(*arguments):
@@ -20,21 +25,64 @@ def test_a_path_that_drops_only_the_jobs_traffic_has_both_ends_named(monkeypatch
             probe(*arguments)
 
     monkeypatch.setattr(Network, "probe", passing)
+
+
+def test_a_path_that_drops_only_the_jobs_traffic_has_both_ends_named(probes_pass):
     scenario = scene(fault("path_blackhole", "h0", "h1", one_way=True), job={"dp": 1})
     assert answers(scenario)[0] == ("ambiguous", "h0", "h1")
 
 
-def test_all_twins_of_a_shard_that_hang_at_one_point_look_like_one_cause():
+@known_issue
+def test_the_others_train_on_beside_an_adapter_that_drops_only_the_jobs_traffic(probes_pass):
+    paths = (fault("path_blackhole", h, "h1", id=h, one_way=True, at_s=5.0) for h in ("h0", "h2"))
+    job, timing = {"tp": 1, "pp": 1, "dp": 3}, REAL | {"step_s": 1.0}
+    scenario = scene(*paths, job=job, timing=timing, duration_s=25)
+    assert Run(scenario, run(scenario)).steps[-1].at_s > 20
+
+
+@known_issue
+def test_three_hosts_that_hang_within_one_step_are_named():
+    hangs = (fault("gpu_hang", host, id=host, at_s=5.0) for host in ("h1", "h2", "h3"))
+    scenario = scene(*hangs, job={"tp": 1, "pp": 1, "dp": 5, "spares": 3})
+    assert answers(scenario)[0] == ("attributed", "h1", "h2", "h3")
+
+
+@cache
+def all_twins_hang():
     hangs = (fault("gpu_hang", host, id=host, at_s=5.0) for host in ("h1", "h3"))
-    assert answers(scene(*hangs, job={"dp": 2}))[0] == ("unattributed",)
+    return answers(scene(*hangs, job={"dp": 2}))[0]
 
 
-def test_an_exception_whose_only_twin_is_blind_may_be_the_jobs():
+def test_all_twins_of_a_shard_that_hang_at_one_point_look_like_one_cause():
+    assert all_twins_hang() == ("unattributed",)
+
+
+@known_issue
+def test_all_twins_of_a_shard_that_hang_at_one_point_are_named():
+    assert all_twins_hang() == ("attributed", "h1", "h3")
+
+
+@cache
+def exception_beside_a_blind_twin():
     raised = fault("rank_crash", "h1", cause="exception", at_s=20.0)
     job = {"tp": 1, "pp": 1, "dp": 2}
     scenario = scene(blind("h0", 5, 100), raised, job=job, timing=REAL, duration_s=90)
-    first = outcome_of(scenario).verdicts[0]
+    return outcome_of(scenario).verdicts[0]
+
+
+def test_an_exception_whose_only_twin_is_blind_may_be_the_jobs():
+    first = exception_beside_a_blind_twin()
     assert first.outcome == "unattributed" and first.after_s <= 50
+
+
+@known_issue
+def test_an_exception_is_named_though_its_only_twin_is_blind():
+    assert exception_beside_a_blind_twin().hosts == ["h1"]
+
+
+@known_issue
+def test_a_hang_is_named_in_time_though_every_other_host_is_blind():
+    assert ("attributed", "h1") in answers(hang_among_dead_agents(stand_in=False))
 
 
 def test_a_hang_among_blind_hosts_gets_a_verdict_in_time_that_names_nobody():
@@ -73,10 +121,20 @@ def test_a_stalled_agent_with_no_stand_in_is_not_named_for_a_gpu_that_died_unsee
     assert {"h0", "h1"} <= {*answers(scenario)[0]} and answers(scenario)[0][0] == "ambiguous"
 
 
-def test_a_blind_stage_that_hangs_is_named_with_the_gpus_that_wait_for_it():
+@cache
+def blind_stage_hangs():
     job = {"tp": 1, "pp": 4, "dp": 1, "elastic": False}
     scenario = scene(blind("h1", 0.1, 25), fault("gpu_hang", "h1", at_s=5.11), job=job)
-    assert answers(scenario)[0] == ("ambiguous", "h0", "h1", "h2")
+    return answers(scenario)[0]
+
+
+def test_a_blind_stage_that_hangs_is_named_with_the_gpus_that_wait_for_it():
+    assert blind_stage_hangs() == ("ambiguous", "h0", "h1", "h2")
+
+
+@known_issue
+def test_a_blind_stage_that_hangs_is_named_alone():
+    assert blind_stage_hangs() == ("attributed", "h1")
 
 
 def blind_hang_in_long_steps(duration_s):

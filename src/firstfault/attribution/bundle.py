@@ -116,6 +116,7 @@ class Bundle(Struct, frozen=True, kw_only=True):
     overdue_s: dict[int, float] = {}
     # Fatal records that have had their plans, if a rank has since died of its device's error.
     answered: tuple[Event, ...] = ()
+    has_finishes: bool = False  # some replica's script has run to its end, and reports no more
 
     def contents(self) -> dict[str, Event]:
         """Every event that a verdict on this bundle could cite, by id."""

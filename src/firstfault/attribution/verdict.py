@@ -22,6 +22,7 @@ Shape = Literal[
     "stall",  # a rank made no move while it waited on nobody
     "unseen_stall",  # the same, on a host whose agent is down, going by those that wait on it
     "main_stall",  # the same, of a rank's main thread, while its others went on
+    "dormant",  # the same, of a rank that has not even run, within an undeclared allowance
     "past_stall",  # the host itself reports a stall or outage that the job did not survive
     "unreachable",  # a host is off the training network
     "island",  # hosts reach each other, and no other
@@ -45,7 +46,7 @@ Trouble = Literal[
     "stuck",  # a live rank does not move
     "between_steps",  # the same, but in the script's own code, so it may be evaluating or saving
     "blocked",  # a live rank waits for a file, a key or its data, which is not its host's doing
-    "starting",  # a host is slow to start, but still inside its allowance for that
+    "starting",  # a rank is still, but inside its allowance for starting, exporting or ending
     "stalled",  # the job does not move, and no host stands out
     "raised",  # an error that may be the job's own
     "recurring",  # an error that has followed the job from one host to another

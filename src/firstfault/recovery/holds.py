@@ -249,7 +249,7 @@ class Holds:
         away = all(map(is_away, verdict.findings))
         starting = (each for each in verdict.findings if each.trouble == "starting")
         if any(self._stuck.isdisjoint(finding.hosts) for finding in starting):
-            return "it may yet finish loading, within the time that it is allowed for that"
+            return "it may yet finish, within the time that it is allowed for that"
         if all(finding.trouble == "split" for finding in verdict.findings):
             return "no restart can mend the network, so its replicas stay out until that heals"
         if all(finding.trouble == "between_steps" for finding in verdict.findings):

@@ -22,6 +22,7 @@ class Process:
         self.failed_after_s = 0.0  # likewise
         self.suspension: tuple[float, float] | None = None  # the latest: how long, and its end
         self.wait = Wait()  # as last seen, while it is stalled in no operation
+        self.is_dormant = False  # as in `Position`
         self.words = LastWords(rank)
         self._stepped = (0, 0.0, 0.0)  # the latest step that was seen, when, and how long it took
 

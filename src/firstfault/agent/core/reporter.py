@@ -28,7 +28,7 @@ from firstfault.effects import Now
 from firstfault.evidence.events import LAST_POSITIONS
 from firstfault.evidence.positions import NotedRecord, Outage, Snapshot
 from firstfault.job import channels
-from firstfault.job.spec import Job, Timing
+from firstfault.job.spec import MAX_STALL_LIMIT_S, Job, Timing
 from firstfault.job.view import View
 from firstfault.wire.messages import Untold
 
@@ -43,6 +43,7 @@ _TEXTS = {
 MAX_RAISED_CHARS = 300
 MAX_RESENDING = 32
 LONG_STILL_S = 5.0
+DORMANT_S = MAX_STALL_LIMIT_S - 2 * LONG_STILL_S  # nobody looks at the start of a stillness
 MAX_MAIN_STILL_S = 3600.0
 LONG_STUCK_S = 0.6  # two time-outs in a row, which congestion alone seldom brings
 
@@ -133,6 +134,10 @@ class Reporter:
                 self._learn(at.view, at.regroup, at.epoch, now_s)
         if self._look_at_waits(now_s) and is_followed:
             self.want("stall")
+        for process in current:
+            if process.is_dormant != self._is_dormant(process, now_s):
+                process.is_dormant = not process.is_dormant
+                self.want("stall")
         self._look_at_traffic(is_followed, now_s)
         if self._ports.look(current, self._traffic, now_s):
             self.want("stall")
@@ -315,7 +320,15 @@ class Reporter:
             # A script that trains in a thread leaves its main one still for good.
             return timing.settle_s < main_still_s < MAX_MAIN_STILL_S
         is_long = now_s - at.moved_at_s >= min(timing.stall_limit_s / 2, LONG_STILL_S)
-        return is_long and not (process.ended or at.pending or at.state == "finished")
+        is_done = at.state == "finished" and not self._stillness.job.elastic  # or only its loop is
+        return is_long and not (process.ended or at.pending or is_done)
+
+    def _is_dormant(self, process: Process, now_s: float) -> bool:
+        at = process.progress
+        if process.wait.unwoken_s < DORMANT_S or not self._stillness.job.elastic:
+            return False
+        is_granted = at.allowed_s > 0 and not (at.is_declared or at.awaits or process.stall)
+        return is_granted and self._stillness.still_s(process, now_s) >= MAX_STALL_LIMIT_S
 
     def _look_at_traffic(self, is_followed: bool, now_s: float) -> None:
         """A stuck connection comes with a stall, and is told like one. Losses may come alone."""

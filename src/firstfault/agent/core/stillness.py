@@ -138,6 +138,9 @@ class Stillness:
         """An unchanged script need not tell of its steps."""
         return self._since_outage.has_gone_on(self._supervisor.current, self.job)
 
+    def still_s(self, process: Process, now_s: float) -> float:
+        return self._pauses.awake_s(self._still_since_s(process), now_s)
+
     def main_still_s(self, process: Process, now_s: float) -> float:
         at_s = process.progress.main_moved_at_s
         return 0.0 if at_s is None or process.ended else self._pauses.awake_s(at_s, now_s)
@@ -196,7 +199,7 @@ class Stillness:
 
     def _position(self, process: Process, now_s: float) -> Position:
         at, rhythm = process.progress, self._rhythm(process, now_s)
-        still_s = self._pauses.awake_s(self._still_since_s(process), now_s)
+        still_s = self.still_s(process, now_s)
         woken = None
         if process.suspension:
             lasted_s, ended_at_s = process.suspension
@@ -211,6 +214,7 @@ class Stillness:
             at.warming_up, process.loaded_s, process.failed_after_s, at.suspended, woken,
             at.in_thread, process.wait.on, process.wait.name,
             self.main_still_s(process, now_s), process.has_raised and not process.ended,
+            process.is_dormant,
         )  # fmt: skip
 
 

@@ -21,6 +21,7 @@ from firstfault.agent.shell.stacks import Frame, main_stack, render
 # Reading a stack takes a process. One lasts the longer time while the system call is the same.
 STACK_LASTS_S = (10.0, 60.0)
 MAX_NAME_BYTES = 300
+IDLE_CPU_SHARE = 0.05  # of one core; the library's own threads take less
 
 # System calls, by what they are given. They are read, write and their kin, ioctl, fcntl, flock, the
 # syncs, fstat, ftruncate, fallocate and getdents64; and open, stat, access, mkdir, unlink, rename,
@@ -37,8 +38,13 @@ _ON_A_PATH = {
 _FOR_A_CHILD = {"x86_64": {61, 247}, "aarch64": {260, 95}}.get(platform.machine(), set())
 _AT_FDCWD = -100 & 0xFFFFFFFF
 _DEVICES = ("/dev/nvidia", "/dev/kfd", "/dev/dri/", "/dev/infiniband/")
-_PAGING_IN = ("folio_wait", "wait_on_page", "filemap_fault")  # where a mapped file's reader sleeps
+# Where the kernel sleeps for a page, a pipe, a lock, NFS or FUSE.
+_OF_FILES = (
+    "folio_wait", "wait_on_page", "filemap_fault", "pipe_read", "pipe_write", "wait_for_partner",
+    "lock_inode_wait", "rpc_wait_bit", "request_wait_answer",
+)  # fmt: skip
 _OF_THREADS = ("threading.py", "queue.py")
+_OF_THE_LIBRARY = ("firstfault/torch/", "firstfault/rank/", "concurrent/futures/")
 _LOADER, _OF_CUDA = "torch/utils/data/dataloader.py", "torch/cuda/"
 
 
@@ -49,6 +55,11 @@ class WaitReader:
         self._pid = pid
         self._stack: tuple[float, Sequence[Frame]] = (-inf, ())  # and when it was read
         self._call: list[int] = []  # the number of the one that it was in then
+        self._woke = (
+            -1,
+            0.0,
+            0.0,
+        )  # how often its main thread had, when, and its family's CPU time
 
     def read(self) -> Wait:
         pid = _behind_wrappers(self._pid)
@@ -57,7 +68,34 @@ class WaitReader:
             self._stack, self._call = (time.monotonic(), main_stack(pid)), call
         frames = self._stack[1]
         found = _in_python(pid, frames) or _in_the_kernel(pid)
-        return Wait(found.on, found.name, render(frames))
+        unwoken_s = self._unwoken_s(pid)
+        is_its_own = found.on in ("unknown", "thread") and _is_in_the_script(frames)
+        return Wait(found.on, found.name, render(frames), unwoken_s if is_its_own else 0.0)
+
+    def _unwoken_s(self, pid: int) -> float:
+        """Since its main thread last ran, or other threads or children worked for it."""
+        now_s, (wakes, since_s, used_s) = time.monotonic(), self._woke
+        try:
+            process = psutil.Process(pid)
+            family = (process, *process.children(recursive=True))
+            seen = (
+                sum(process.num_ctx_switches()),
+                now_s,
+                sum(sum(p.cpu_times()[:4]) for p in family),
+            )
+        except psutil.Error:
+            seen = -1, now_s, 0.0
+        has_worked = seen[2] - used_s > IDLE_CPU_SHARE * max(now_s - since_s, STACK_LASTS_S[0])
+        if seen[0] < 0 or seen[0] != wakes or has_worked:
+            self._woke = seen
+        return now_s - self._woke[1]
+
+
+def _is_in_the_script(frames: Sequence[Frame]) -> bool:
+    """The library's own waits are for other ranks, or for storage."""
+    files = (each.filename for each in frames if os.path.basename(each.filename) not in _OF_THREADS)
+    innermost = next(files, "")
+    return bool(innermost) and not any(part in innermost for part in _OF_THE_LIBRARY)
 
 
 def _in_python(pid: int, frames: Sequence[Frame]) -> Wait | None:
@@ -90,14 +128,14 @@ def _behind_wrappers(pid: int) -> int:
 
 def _in_the_kernel(pid: int) -> Wait:
     with suppress(OSError, OverflowError, ValueError):
-        number, *arguments = _call(pid)
+        number, *arguments = _call(pid) or [-1]
         if number in _ON_A_DESCRIPTOR:
             return _of_path(os.readlink(f"/proc/{pid}/fd/{arguments[0]}"))
         if number in _ON_A_PATH:
             return _of_path(_path_given(pid, arguments, _ON_A_PATH[number]))
-        if number == -1 and any(
-            map(Path(f"/proc/{pid}/wchan").read_text().__contains__, _PAGING_IN)
-        ):
+        # This needs less leave, so an agent that has adopted its ranks can read it too.
+        sleeps_in = Path(f"/proc/{pid}/wchan").read_text() if number == -1 else ""
+        if any(name in sleeps_in for name in _OF_FILES):
             return Wait("file")
     return Wait()
 

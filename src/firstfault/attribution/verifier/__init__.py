@@ -46,6 +46,7 @@ from firstfault.attribution.verifier.reach import (
 )
 from firstfault.attribution.verifier.stalls import (
     check_disagreement,
+    check_dormant,
     check_main_stall,
     check_past_stall,
     check_stall,
@@ -116,6 +117,7 @@ _SHAPES: dict[str, Callable[[Finding, Proof, Evidence], None]] = {
     "stall": check_stall,
     "unseen_stall": check_unseen_stall,
     "main_stall": check_main_stall,
+    "dormant": check_dormant,
     "past_stall": check_past_stall,
     "unreachable": check_unreachable,
     "island": check_island,

@@ -189,6 +189,7 @@ class Investigation:
             ruled=self._incidents.ruled(),
             precedents=self._incidents.precedents(events),
             answered=open_evidence.answered(events),
+            has_finishes=state.replicas.has_finishes,
             leavers=gone,
             communicates=state.has_ever_trained,
             shared=shared,

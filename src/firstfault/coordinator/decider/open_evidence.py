@@ -30,13 +30,14 @@ class OpenEvidence:
         self._faults: dict[str, dict[str, Event]] = {}  # host -> id -> event
         self.stalled: dict[str, None] = {}  # hosts with a rank that holds still
         self.cut_off: dict[str, None] = {}  # hosts with a port down, or a probe that fails
+        self._dormant: dict[str, None] = {}
         self.lagging_since_s: dict[str, float] = {}  # hosts whose latest snapshot has not come
         self._ended_at_s: dict[str, float] = {}  # when a process's end there became known
         self._dead_devices: deque[Event] = deque(maxlen=MAX_DEAD_DEVICES)  # the latest records
 
     @property
     def quiet(self) -> bool:
-        if self.stalled or self.cut_off or self._faults:
+        if self.stalled or self.cut_off or self._faults or self._dormant:
             return False
         return lone_donor(self._state.topology, self._state.view) is None
 
@@ -122,6 +123,7 @@ class OpenEvidence:
         )
         failing = any(probe.result == "silent" for probe in snapshot.probes)
         _mark(self.stalled, host, stalled and self._has_a_part(host))
+        _mark(self._dormant, host, any(position.dormant for position in snapshot.positions))
         _mark(self.cut_off, host, failing or snapshot.port_down_s is not None)
         for probe in snapshot.probes:
             roster.hear_of(probe, now_s)
@@ -165,6 +167,7 @@ class OpenEvidence:
         self._live_faults()
         self._ended_at_s = {h: at_s for h, at_s in self._ended_at_s.items() if h in self._faults}
         regroup = self._state.view.regroup
+        self._dormant = {host: None for host in self._dormant if host in self._state.places}
         for host in list(self.stalled):
             snapshot = self._latest[host].snapshot
             current = snapshot is not None and snapshot.view >= regroup
@@ -200,7 +203,8 @@ class OpenEvidence:
 
     def _is_spent(self, host: str, snapshot: Snapshot) -> bool:
         of_network = snapshot.probes or snapshot.port_down_s is not None
-        return not (of_network or host in self.stalled or self._is_recent(host, snapshot))
+        is_still = host in self.stalled or host in self._dormant
+        return not (of_network or is_still or self._is_recent(host, snapshot))
 
     def _is_recent(self, host: str, snapshot: Snapshot) -> bool:
         """Whether it is of this view, and the host has not trained on since."""

@@ -150,6 +150,13 @@ def _began_s(run: Run, hit: Injected, by_s: float) -> float:
     if isinstance(hit.fault, faults.CommonCause):  # it strikes a step that no rank has begun
         steps_s = [step.at_s for step in run.steps if hit.at_s <= step.at_s < by_s]
         # If another fault had stopped the job, none begins until that is over.
+        blocks = (each for each in run.faults.values() if isinstance(each.fault, BLOCKS))
+        stopped_s = hit.at_s - run.scenario.timing.step_s
+        if not steps_s and any(each.at_s < stopped_s and by_s <= each.until_s for each in blocks):
+            restarts_s = (made.at_s for made, _ in run.plans if stopped_s < made.at_s < by_s)
+            has_stepped = any(stopped_s < step.at_s < by_s for step in run.steps)
+            if not (has_stepped or any(restarts_s)) and by_s == _overtaken_s(run, hit):
+                return by_s  # no rank came to it before the plan that ended it
         resync_s = run.scenario.timing.resync_s
         over_s = [made.at_s + resync_s for made, plan in run.plans if plan.scope == "full"]
         over_s += [each.until_s for each in run.faults.values() if isinstance(each.fault, BLOCKS)]
