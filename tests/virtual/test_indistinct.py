@@ -34,7 +34,7 @@ def test_a_path_that_drops_only_the_jobs_traffic_has_both_ends_named(probes_pass
 
 @known_issue
 def test_the_others_train_on_beside_an_adapter_that_drops_only_the_jobs_traffic(probes_pass):
-    paths = (fault("path_blackhole", h, "h1", id=h, one_way=True, at_s=5.0) for h in ("h0", "h2"))
+    paths = (fault("path_blackhole", h, "h1", id=h, at_s=5.0) for h in ("h0", "h2"))
     job, timing = {"tp": 1, "pp": 1, "dp": 3}, REAL | {"step_s": 1.0}
     scenario = scene(*paths, job=job, timing=timing, duration_s=25)
     assert Run(scenario, run(scenario)).steps[-1].at_s > 20

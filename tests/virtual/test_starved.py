@@ -7,7 +7,7 @@ from firstfault.agent.core.probes import Prober
 from firstfault.agent.core.stillness import Pauses
 from firstfault.job.spec import CAUTIOUS_TIMING
 from tests.virtual.scenes import fault, scene
-from tests.virtual.starving import KINDS, starved, wrong_answers
+from tests.virtual.starving import KINDS, starved, trial, wrong_answers
 
 TIMING = {"step_s": 2.0, "collective_timeout_s": 600.0, "resync_s": 30.0}
 
@@ -44,6 +44,19 @@ def test_nor_for_one_side_of_a_cut():
     scenario = scene(*faults, seed=24, job=job, timing=timing, pause=pause, duration_s=100)
     with starved(KINDS["both"], 10.0, 24, share=0.3):
         assert wrong_answers(scenario) == []
+
+
+def test_agents_that_wake_as_ranks_give_up_do_not_take_their_hosts_to_have_paused():
+    assert trial("attribution", 3091, is_long=True).endswith(": 0 []")
+
+
+def test_a_dead_path_between_two_sleepers_does_not_restart_the_job():
+    assert trial("everything", 2039).endswith(": 0 []")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_an_agent_that_sleeps_through_the_time_out_as_its_ranks_start_is_not_named():
+    assert trial("attribution", 3072, is_long=True).endswith(": 0 []")
 
 
 def probed(is_missed, kernel_runs_until_s):

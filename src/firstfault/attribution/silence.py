@@ -89,7 +89,9 @@ def _one_of_several(case: Case, host: str) -> Draft | None:
     nodes = [n for n in nodes if facts.silences.keys() >= {*facts.hosts(n.blockers)}]
     if not (case.reach.kernel_answers(host) and nodes):
         return None
-    others = sorted({*other_suspects(case, nodes, facts.ranks_on(host))} - {host})
+    owing = facts.hosts(rank for node in nodes for rank in node.blockers)
+    mute = (each for each in owing if case.reach.kernel_answers(each))  # it may wait for those
+    others = sorted({*other_suspects(case, nodes, facts.ranks_on(host)), *mute} - {host})
     waiter = max((each for node in nodes for each in node.waiters), key=lambda each: each.still_s)
     if outcome_for((host, *others)) != "ambiguous":
         return None
@@ -185,15 +187,20 @@ def _missed_s(case: Case, host: str) -> float:
     if not facts.circles([host]).isdisjoint(facts.circles(_in_trouble(case))):
         return 0.0
     idle = [each.rank for each in case.graph.idle if _pauses(case, each)]
-    if not (facts.bundle.moving or idle):
+    if not (facts.bundle.moving or idle or _others_run(case)):
         return inf
     if facts.is_healing(host):  # the others go on, so only its own replica can show where it waits
         is_whole = all(len({*facts.topology.places_of(each)}) == 1 for each in replicas)
         return inf if is_whole or _owed(case, host) else 0.0
     if not replicas.isdisjoint(map(facts.topology.replica, idle)):
         return 0.0  # it may itself be waiting for that rank
-    waiters = [node.waiters[0] for node in case.open_ended_by_host.get(host, ())]
+    waiters = [node.waiters[0] for node in _owed(case, host)]
     return max((max(w.still_s, w.apart_s) - w.allowed_s for w in waiters), default=0.0)
+
+
+def _others_run(case: Case) -> bool:
+    """Whether any rank in sight trains, and so could show by its wait that a host has stopped."""
+    return any(each and each.state == "running" for each in case.facts.unordered)
 
 
 def _owed(case: Case, host: str) -> list[Node]:

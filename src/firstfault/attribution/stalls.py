@@ -15,7 +15,7 @@ from firstfault.attribution.facts import STOPPED, TRAINING, waits_beyond_its_hos
 from firstfault.attribution.ports import with_dead_port
 from firstfault.attribution.recurrence import unless_recurring
 from firstfault.attribution.results import NOBODY, Draft, Lead, Need, Results
-from firstfault.attribution.verdict import Link, Proof, Trouble
+from firstfault.attribution.verdict import FIRST_CLAIMING_RULES, Link, Proof, Trouble
 from firstfault.evidence.events import LINK_ERROR
 from firstfault.evidence.positions import Position
 from firstfault.job.spec import MAX_STALL_LIMIT_S
@@ -353,6 +353,14 @@ def _overrun_s(loading: Position, waiter: Position) -> float:
     return min(loading.still_s, loading.loaded_s - excused_s)
 
 
+def _kernel_was_away(case: Case, host: str) -> bool:
+    """An agent that was starved with its stand-in cannot tell that from its host's pause."""
+    probes = case.reach.probes.get(host, {}).values()
+    return case.facts.bundle.rules_version <= FIRST_CLAIMING_RULES or any(
+        each.recovering or (each.result == "silent" and not each.kernel_answers) for each in probes
+    )
+
+
 def past_stalls(case: Case) -> Results:
     """A host that was out for longer than the time-out broke the job, even if it is back."""
     facts = case.facts
@@ -361,6 +369,7 @@ def past_stalls(case: Case) -> Results:
         host: snapshot.outage
         for host, snapshot in facts.snapshots.items()
         if snapshot.outage and snapshot.outage.lasted_s >= limit_s
+        if snapshot.outage.kind != "paused" or _kernel_was_away(case, host)
     }
     if sum(outage.kind == "hang" for outage in outages.values()) > 1:  # a shared stall, now over
         outages = {host: outage for host, outage in outages.items() if outage.kind != "hang"}
