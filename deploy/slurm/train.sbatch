@@ -170,7 +170,7 @@ task() {
   # The job trains on if this script's node is lost. Two others then give up the allocation.
   if ((SLURM_NODEID == 1 || SLURM_NODEID == 2)); then
     # Slurm may kill the sleep first at a normal end, which must not cancel a job that finished.
-    { until runs; do sleep 1; done; await_the_end save_in_time; sleep 30 && scancel "$SLURM_JOB_ID"; } &
+    { until runs; do sleep 1; done; await_the_end save_in_time; sleep 30 && ! is_preempted && scancel "$SLURM_JOB_ID"; } &
     local deputy=$!
   fi
   has_ranks() { grep -qsxz "FIRSTFAULT_SLURM_TASK=$$" /proc/[0-9]*/environ; }
@@ -196,7 +196,7 @@ if ((${SLURM_RESTART_COUNT:-0} && !restarts)) && [[ -e $mark ]]; then
   give_up "Slurm requeued the job after its first node was lost, and restarts is 0"
 fi
 export elastic
-export -f look runs await_the_end save_in_time task
+export -f look runs is_preempted await_the_end save_in_time task
 srun --ntasks-per-node=1 --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0 \
   bash -c 'task "$@"' task "${script[@]}" &
 agents=$!

@@ -6,6 +6,6 @@
 
 **Cause.** The fix for launch-8 asked about preemption only when the script gave up.
 
-**Fix.** It asks after a stop too.
+**Fix.** It asks after a stop too. The job was then CANCELLED by the two nodes that stand by for the script, so they ask as well.
 
 **Test.** `tests/operator/test_slurm.py`.
