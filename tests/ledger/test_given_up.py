@@ -70,3 +70,21 @@ def test_a_post_convicts_only_in_the_ledger_that_it_was_made_in(posted_in):
     site.start("c2")
     site.run(5)
     assert ("Ruling" in site.records("c0")) == (posted_in == "the new ledger")
+
+
+def test_every_agent_is_told_of_a_recover():
+    site = Site()
+    site.hosts, told = (*JOB.hosts, "s0", "s1", "s2"), set()
+    del site.cores["c0"]
+    site.start("c1")
+    site.run(3)
+    deliver = site._deliver
+
+    def note(name, to, message):
+        told.update([to] if isinstance(message, Orders) and message.recovers else ())
+        deliver(name, to, message)
+
+    site._deliver = note
+    site.call("c1", "recover", "ana", "r")
+    site.run(2)
+    assert told == set(site.hosts)

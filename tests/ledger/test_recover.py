@@ -3,9 +3,9 @@
 import pytest
 
 from firstfault.ledger.core import CannotRecover
-from tests.ledger.cluster import settled
+from tests.ledger.cluster import Contradiction, settled
 from tests.ledger.test_excusals import quorum
-from tests.ledger.test_ledger import agree, isolate
+from tests.ledger.test_ledger import agree, isolate, roll_back_beside_an_absent_member
 from tests.ledger.test_sick_and_strange import as_released_before, restart
 
 
@@ -93,3 +93,10 @@ def test_recover_is_refused_over_a_disk_whose_successor_a_peer_has_met(asked, is
     else:
         recover(cluster, asked)
         assert cluster.commit(asked, b"a")
+
+
+@pytest.mark.xfail(strict=True, raises=Contradiction, reason="a snapshot looks like a sound disk")
+def test_recover_over_an_old_copy_of_a_disk_loses_nothing():
+    cluster = roll_back_beside_an_absent_member()
+    recover(cluster, "c2")
+    cluster.commit("c2", b"b")

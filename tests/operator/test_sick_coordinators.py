@@ -240,3 +240,37 @@ def test_an_action_that_may_have_been_taken_is_not_called_refused(monkeypatch, f
     monkeypatch.setattr("firstfault.coordinator.api.client.exchange", exchange)
     with pytest.raises(error):
         Client(["c0", "c1", "c2"], token="old").act("pause")
+
+
+@pytest.mark.parametrize("harm", ["none", "zeroed", "cut off"])
+def test_a_data_directory_whose_ledger_has_lost_its_end_is_read_with_a_warning(
+    tmp_path, ledger, harm
+):
+    with closing((files := LedgerFiles(tmp_path)).log):
+        files.write(Write(tuple(encode(Learned(*each)) for each in enumerate(ledger.values))))
+    whole = (path := tmp_path / LEDGER_FILE).read_bytes()
+    path.write_bytes(whole[:-9] + {"none": whole[-9:], "zeroed": bytes(9), "cut off": b""}[harm])
+    assert run("history", "--data-dir", tmp_path).exit_code == (0 if harm == "none" else 4)
+
+
+@pytest.mark.parametrize("is_known", [True, False])
+def test_an_action_passes_over_an_outsider_while_the_rest_confirm_late(monkeypatch, is_known):
+    """c0 is cut off or retired. If the others' status does not come, its refusal does."""
+
+    def exchange(endpoint, trust, target, headers, timeout_s, body=None):
+        if body:
+            posted.append(endpoint.host)
+            return Answer(endpoint, 503 if endpoint.host == "c0" else 409, b"")
+        state = "voting" if is_known and endpoint.host != "c0" else "unreachable"
+        members = tuple(Standing(name, state, 0, 0.0) for name in ("c0", "c1", "c2"))
+        found = status(History(), None, describe(members[0], members, "c1"), ())
+        return Answer(endpoint, 200, msgspec.json.encode(found), stale=True)
+
+    posted = []
+    monkeypatch.setattr("firstfault.coordinator.api.client.exchange", exchange)
+    monkeypatch.setattr("firstfault.coordinator.api.client.HEDGE_AFTER_S", 60)
+    monkeypatch.setattr("firstfault.coordinator.api.client.READ_TIMEOUT_S", 60)
+    with pytest.raises(Rejected, match="409"):
+        Client(["c0", "c1"]).act("pause")
+    assert posted == (["c1"] if is_known else ["c0", "c1"])
+    assert Client(["c0", "c1"]).status().quorum.has_quorum == is_known

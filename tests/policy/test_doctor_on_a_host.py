@@ -4,7 +4,9 @@ import shutil
 import socket
 import threading
 from contextlib import ExitStack, suppress
+from types import SimpleNamespace
 
+import pytest
 from click.testing import CliRunner
 
 from firstfault.cli.main import main
@@ -43,3 +45,20 @@ def test_it_checks_the_handshake_that_its_agent_will_make(tmp_path, monkeypatch)
     assert (checked.exit_code, "this host reaches it" in checked.output) == (0, True)
     checked = doctor("c1")
     assert (checked.exit_code, "answered by coordinator c1" in checked.output) == (1, True)
+
+
+@pytest.mark.parametrize("is_here", [True, False])
+def test_it_knows_a_coordinators_machine_by_its_address(tmp_path, monkeypatch, is_here):
+    own = SimpleNamespace(address="192.0.2.7" if is_here else "192.0.2.8")
+    monkeypatch.setattr("psutil.net_if_addrs", lambda: {"eth0": [own]})
+    options = ("--coordinators", "192.0.2.7", "--add-hosts", "gpu[1-2]")
+    CliRunner().invoke(main, ["init", "-o", str(tmp_path), *options])
+    (tmp_path / "credentials/coordinator/c0.pem").unlink()
+    done = CliRunner().invoke(main, ["doctor", "--offline", "-c", f"{tmp_path}/firstfault.toml"])
+    assert (done.exit_code, "are not checked" in done.output) == (is_here, not is_here)
+
+
+@pytest.mark.parametrize("option", ["--observe-only", "--spares=s0", "--max-full-restarts=0"])
+def test_init_refuses_an_option_of_a_job_if_there_is_none(tmp_path, option):
+    done = CliRunner().invoke(main, ["init", "-o", str(tmp_path), "--add-hosts", "gpu1", option])
+    assert done.exit_code == 2 and "describes a job" in done.output and not any(tmp_path.iterdir())

@@ -2,7 +2,6 @@
 
 import json
 import shutil
-import signal
 import tomllib
 
 import pytest
@@ -33,10 +32,9 @@ def status_at(site, port):
 
 def test_a_bare_majority_restarts_then_every_other_coordinator_is_changed(start):
     site = start(pp=1)
-    site.signal_host("c2", signal.SIGKILL)
+    site.kill_hosts("c2")
     site.until("c2 is covered for", lambda: site.status()["quorum"]["excused"] == "c2")
-    site.signal_host("c1", signal.SIGKILL)
-    site.until("c1 has ended", lambda: not site.processes("c1"))
+    site.kill_hosts("c1")
     shutil.rmtree(site.folder / "data" / "c1")
     site._spawn("c1", None, "coordinator", "--name", "c1")
     site.kill_rank("h0")
@@ -51,7 +49,7 @@ def test_a_bare_majority_restarts_then_every_other_coordinator_is_changed(start)
     site.command("coordinators", "retire", "c1")
     start_at(site, "c2", 7470)
     site.command("coordinators", "move", "c2")  # this time the old one runs on
-    site.until("it knows", lambda: "ledger has c2" in status_at(site, 7450)["attention"][0])
+    site.until("it knows", lambda: "ledger has c2" in str(status_at(site, 7450)["attention"][:1]))
     outsider = ("-e", f"{site.network.coordinators[0]}:7451", "--credentials", "credentials")
     site.command("pause", *outsider, statuses=(3,))
 

@@ -123,3 +123,13 @@ def test_a_write_whose_sync_failed_is_given_once(tmp_path, monkeypatch, can_cut)
         segments.append([batch(2)])
     segments.append([batch(2)])
     assert seqs(reader) == followed + seqs(reader, cursors[0]) == [1, 2]
+
+
+@pytest.mark.parametrize("harm", HARMS)
+def test_a_stopped_coordinators_folder_shows_its_loss_until_it_is_repaired(tmp_path, harm):
+    start(tmp_path, 1, 2, 3)
+    spoil(tmp_path, harm)
+    lost = {1, 2, 3}.difference(seqs(reader := EvidenceReader(tmp_path)))
+    assert reader.shows_a_loss("bulk")
+    start(tmp_path, *lost)
+    assert len(seqs(reader)) == 3 and not reader.shows_a_loss("bulk")

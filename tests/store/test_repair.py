@@ -1,4 +1,5 @@
 import msgspec
+import pytest
 
 from firstfault.effects import Send
 from firstfault.store.repair import Repair, RepairMessage, Stock, Survey
@@ -141,7 +142,11 @@ def test_a_survey_can_be_sent_however_many_coordinators_there_have_been():
     assert msgspec.msgpack.decode(msgspec.msgpack.encode(survey), type=Survey) == survey
 
 
-def test_two_disks_of_three_are_replaced_in_turn_once_each_is_repaired_and_no_batch_is_lost():
+@pytest.mark.parametrize(
+    "waits",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="no copy is left"))],
+)
+def test_two_disks_of_three_are_replaced_in_turn_and_no_batch_is_lost(waits):
     group = Gateways({"c0": [], "c1": [], "c2": []})
     group.settle()
     for name in ("c0", "c1"):  # they acknowledged these, which have yet to reach c2
@@ -152,5 +157,7 @@ def test_two_disks_of_three_are_replaced_in_turn_once_each_is_repaired_and_no_ba
         group.disks[name].clear()
         group.start(name)
         assert name in group.repairs[name].unrepaired()
-        group.settle()
+        if waits:
+            group.settle()
+    group.settle()
     assert [len(disk) for disk in group.disks.values()] == [len(BATCHES)] * 3

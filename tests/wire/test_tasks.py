@@ -1,7 +1,9 @@
 """No background task dies unseen, and no link ends for an error that it did not expect."""
 
+import ast
 import asyncio
 import threading
+from pathlib import Path
 
 import pytest
 
@@ -72,3 +74,19 @@ def test_look_ups_that_got_no_thread_take_no_room(monkeypatch):
             with pytest.raises(OSError, match="no thread"):
                 book.resolve(f"h{number}")
     assert book.resolve("localhost") == "127.0.0.1"
+
+
+def test_no_other_module_starts_a_task_outside_a_task_group():
+    """A linter's ban of a name cannot see `loop.create_task`."""
+
+    def bare_calls(tree):
+        items = (node for node in ast.walk(tree) if isinstance(node, ast.withitem))
+        groups = {ast.unparse(i.optional_vars) for i in items if "TaskGroup()" in ast.unparse(i)}
+        for node in ast.walk(tree):
+            is_start = getattr(node, "attr", "") in ("create_task", "ensure_future")
+            if is_start and ast.unparse(node.value) not in groups:
+                yield node.lineno
+
+    sources = {path: path.read_text() for path in Path(tasks.__file__).parent.rglob("*.py")}
+    del sources[Path(tasks.__file__)]
+    assert not [(path, at) for path, text in sources.items() for at in bare_calls(ast.parse(text))]

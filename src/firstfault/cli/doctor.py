@@ -79,11 +79,17 @@ def _checks(path: Path, offline: bool) -> Iterator[Check]:
     yield Check("ok", "configuration", f"{path} is valid")
     yield from _sizing(config, config.job_spec())
     me = {socket.gethostname(), socket.gethostname().partition(".")[0]}
-    local = [table for table in config.coordinators if is_loopback(table.host) or table.host in me]
+    local = [table for table in config.coordinators if table.host in me or _is_here(table.host)]
     hosts = sorted(me.intersection(config.job.hosts + config.job.spares)) if config.job else []
     if config.credentials and not hosts:  # with no [job], only its certificate marks a host
         folder = config.credentials
         hosts = [n for n in sorted(me) if tls.certificate_path(folder, Peer("host", n)).exists()]
+    if config.credentials and not (hosts or local):  # its agent may go by another name
+        certified = [each.stem for each in (config.credentials / "host").glob("*.pem")]
+        hosts = certified if len(certified) == 1 else []
+    if not (hosts or local):
+        skipped = "so its certificate, disks, limits and programs are not checked"
+        yield Check("warn", "machine", f"this is none of the coordinators or hosts, {skipped}")
     if config.credentials:
         peers = [Peer("coordinator", table.name) for table in local]
         yield from _credentials(config.credentials, peers + [Peer("host", host) for host in hosts])
@@ -98,6 +104,16 @@ def _checks(path: Path, offline: bool) -> Iterator[Check]:
         yield from (_greet(config.credentials, me_as_host, each) for each in config.coordinators)
     if not (config.credentials and hosts) or _has_a_token(config.credentials):
         yield from _cluster(path, config)
+
+
+def _is_here(host: str) -> bool:
+    """Whether that name or address stands for one of this machine's own."""
+    import psutil
+
+    own = {each.address for port in psutil.net_if_addrs().values() for each in port}
+    with suppress(OSError, UnicodeError):
+        return is_loopback(host) or any(at[4][0] in own for at in socket.getaddrinfo(host, None))
+    return False
 
 
 def _sizing(config: Config, job: Job | None) -> Iterator[Check]:

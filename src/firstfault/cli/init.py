@@ -91,11 +91,11 @@ def init(out: Path, add_hosts: tuple[str, ...], rotate: Any, **options: Any) -> 
     from firstfault.store.disk import open_private
 
     path, context = out / DEFAULT_CONFIG, click.get_current_context()
-    given = any(
-        context.get_parameter_source(key) != ParameterSource.DEFAULT
+    given = [
+        key
         for key in options
-        if options[key]
-    )
+        if context.get_parameter_source(key) != ParameterSource.DEFAULT and options[key] != ()
+    ]
     more_hosts = read_hosts(add_hosts)
     try:
         if path.exists():
@@ -111,6 +111,12 @@ def init(out: Path, add_hosts: tuple[str, ...], rotate: Any, **options: Any) -> 
             raise Failure(f"there is no {path}, so there are no credentials to change")
         if not options["hosts"] and not more_hosts:
             raise click.UsageError("Pass the job's hosts, as in --hosts 'gpu[001-016]'.")
+        of_a_job = [key for key in given if key not in ("coordinators", "port", "command")]
+        if of_a_job and not options["hosts"]:
+            raise click.UsageError(
+                f"--{of_a_job[0].replace('_', '-')} describes a job, and without --hosts there is"
+                " none. Give it with each job instead, to `firstfault run` or in the job's file."
+            )
         data = _tables(**options)
         config = validate(data, Config, "the configuration that these options give", out)
         _certify(config, more_hosts)

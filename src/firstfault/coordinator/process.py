@@ -16,7 +16,7 @@ import socket
 import sys
 import time
 import traceback
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Callable, Coroutine, Iterable
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
@@ -25,6 +25,7 @@ from typing import IO, Any
 import structlog
 import uvloop
 
+from firstfault import tasks
 from firstfault.config.cluster import Config, CoordinatorTable
 from firstfault.coordinator.front import Front
 from firstfault.coordinator.gateway import Gateway
@@ -48,7 +49,7 @@ _M_MMAP_THRESHOLD, _M_ARENA_MAX = -3, -8
 _log = structlog.get_logger()
 
 Ending = asyncio.Future[None]
-Main = Callable[[Ending], Awaitable[None]]
+Main = Callable[[Ending], Coroutine[Any, Any, None]]
 
 
 class CoordinatorError(Exception):
@@ -213,8 +214,7 @@ def _run(main: Main) -> None:
         loop = asyncio.get_running_loop()
         ending: Ending = loop.create_future()
         loop.set_exception_handler(lambda _, context: _on_error(ending, context))
-        task = asyncio.ensure_future(main(ending))
-        task.add_done_callback(lambda task: task.cancelled() or task.result())
+        tasks.start(main(ending))
         await ending
 
     # A disk thread that has finished a sync should not wait 5 ms for the interpreter. And a storm

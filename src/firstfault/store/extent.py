@@ -36,6 +36,11 @@ class Extent(NamedTuple):
     sealed_bytes: int = 0
     open_bytes: int = 0
 
+    def is_reached_by(self, sizes: dict[int, int]) -> bool:
+        """`sizes` are those of a folder's segments, by number."""
+        sealed_bytes = sum(sizes[each] for each in sizes if self.first <= each < self.last)
+        return sealed_bytes >= self.sealed_bytes and sizes.get(self.last, 0) >= self.open_bytes
+
 
 class ExtentFile:
     """For one thread at a time. Methods block."""

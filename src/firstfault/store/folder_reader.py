@@ -10,7 +10,8 @@ from pathlib import Path
 from firstfault.store.extent import ExtentFile
 from firstfault.store.logfile import HEADER_BYTES, LogRecord, Scan, scan
 from firstfault.store.messages import Findings
-from firstfault.store.segments import KIND, segment_numbers, segment_path
+from firstfault.store.segments import KIND, segment_numbers, segment_path, size_of
+from firstfault.store.wholeness import repaired_flaws
 
 
 def scan_segment(segment: Path, offset: int = 0) -> Scan:
@@ -60,6 +61,16 @@ class FolderReader:
             self._holes = {at: checked for at, checked in self._holes.items() if at[0] in numbers}
             unchecked = frozenset(at for at, checked in self._holes.items() if not checked)
             return Findings(dict(self._read_to), unchecked)
+
+    def shows_a_loss(self) -> bool:
+        """Whether a start would find one in what has been read. For a folder with no writer."""
+        extent, repaired = ExtentFile(self._folder).found, repaired_flaws(self._folder)
+        paths = {n: segment_path(self._folder, n) for n in segment_numbers(self._folder)}
+        sizes = {number: size_of(path) for number, path in paths.items()}
+        if repaired is None or (extent and not extent.is_reached_by(sizes)):
+            return True
+        holed = {paths[number] for number, _, _ in self.findings().holes if number in paths}
+        return any(scan_segment(path).flaw not in (0, repaired.get(path.name)) for path in holed)
 
     def clear(self, findings: Findings) -> None:
         with self._lock:

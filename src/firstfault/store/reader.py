@@ -126,6 +126,9 @@ class EvidenceReader:
     def has_unchecked_holes(self) -> bool:
         return any(seen.has_unchecked_holes for seen in self._seen.copy().values())
 
+    def shows_a_loss(self, lane: Lane | None) -> bool:
+        return any(self._folder(folder).shows_a_loss() for folder in self._folders(lane))
+
     def findings(self, folder: str) -> Findings:
         return self._folder(folder).findings()
 

@@ -131,18 +131,13 @@ class Segments:
         self._open(last)
         self._is_spent = bool(self._file.size_bytes)
         self._note_size()
-        if (extent := self.wholeness.extent.found) and not self._reaches(extent):
+        sizes = {number: segment.size_bytes for number, segment in self._segments.items()}
+        if (extent := self.wholeness.extent.found) and not extent.is_reached_by(sizes):
             _log.warning("evidence is missing", folder=str(folder))
             self.wholeness.spoil()
         with suppress(OSError):  # a write that a crash left unacknowledged now counts as held
             if self.size_bytes:
                 self._save_extent(self._file.size_bytes)
-
-    def _reaches(self, extent: Extent) -> bool:
-        sizes = {number: segment.size_bytes for number, segment in self._segments.items()}
-        sealed_bytes = sum(sizes[each] for each in sizes if extent.first <= each < extent.last)
-        is_short = sizes.get(extent.last, 0) < extent.open_bytes
-        return sealed_bytes >= extent.sealed_bytes and not is_short
 
     def _save_extent(self, open_bytes: int) -> None:
         first, last = next(iter(self._segments)), self._number

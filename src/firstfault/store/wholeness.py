@@ -29,6 +29,17 @@ def was_put_back(data: Path) -> bool:
     return bool(stat and stat.st_ctime_ns > stat.st_mtime_ns)
 
 
+def repaired_flaws(folder: Path) -> _Flaws | None:
+    """None if the folder is new or damaged, and has yet to be repaired."""
+    try:
+        (body,) = read_records(folder / FILE, KIND)
+        return msgspec.msgpack.decode(body, type=_Flaws)
+    except FileNotFoundError:
+        return {}
+    except (OSError, ValueError, msgspec.DecodeError):
+        return None
+
+
 def last_repair(folder: Path) -> bytes:
     """Tells one repair of a folder from any other. Empty if it has had none, or needs one."""
     try:
@@ -43,17 +54,10 @@ class Wholeness:
     def __init__(self, folder: Path, is_new: bool = False, disk: Disk = REAL_DISK) -> None:
         self._path = folder / FILE
         self._flaws: _Flaws = {}
-        self._repaired_flaws: _Flaws = {}
-        self.is_whole = True
+        found = repaired_flaws(folder)
+        self._repaired_flaws, self.is_whole = found or {}, found is not None
         self.extent = ExtentFile(folder, disk)
         self._must_empty = False
-        try:
-            (body,) = read_records(self._path, KIND)
-            self._repaired_flaws = msgspec.msgpack.decode(body, type=_Flaws)
-        except FileNotFoundError:
-            pass
-        except (OSError, ValueError, msgspec.DecodeError):
-            self.is_whole = False
         if is_new or self.extent.is_suspect:
             self.spoil()
 

@@ -30,6 +30,7 @@ import msgspec
 import structlog
 from msgspec import Struct
 
+from firstfault import tasks
 from firstfault.agent.core.contract import Ping, Pong
 from firstfault.agent.shell.names import Names
 from firstfault.config.addresses import listening_address, probe_address
@@ -186,7 +187,7 @@ class ProbeSocket:
         self._loop.call_soon(self._on_unsent, host)
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
-        task = self._loop.create_task(work)
+        task = tasks.start(work)
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
 

@@ -13,6 +13,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from firstfault import tasks
 from firstfault.agent.core.partners import partners
 from firstfault.config.addresses import probe_address
 from firstfault.config.cluster import Config
@@ -68,7 +69,8 @@ class Names:
         if self._rounds is None or inside + across != self._partners:
             self.close()
             self._partners = inside + across
-            self._rounds = asyncio.create_task(self._look_up(len(job.hosts) / SITE_LOOKUPS_PER_S))
+            gap_s = len(job.hosts) / SITE_LOOKUPS_PER_S
+            self._rounds = tasks.keep_running("looking up names", lambda: self._look_up(gap_s))
 
     def host_at(self, address: str) -> str | None:
         """The one other holder that has this address, if there is one. Any thread may ask."""

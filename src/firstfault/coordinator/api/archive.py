@@ -3,6 +3,8 @@
 from collections.abc import Iterator
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from firstfault.coordinator.api.errors import Rejected
 from firstfault.coordinator.api.reports import Reports, bundle_in
 from firstfault.coordinator.ledger_files import API, LEDGER_FILE, LEDGER_KIND, Volumes
@@ -10,8 +12,10 @@ from firstfault.ledger.chosen import Trimming
 from firstfault.ledger.memory import MemberMemory
 from firstfault.recovery import pickles
 from firstfault.report import models
+from firstfault.store.extent import Extent, ExtentFile
 from firstfault.store.logfile import scan
 from firstfault.store.reader import EvidenceReader
+from firstfault.store.wholeness import repaired_flaws
 
 
 class Archive(Reports):
@@ -23,7 +27,8 @@ class Archive(Reports):
     def __init__(self, data_dir: Path) -> None:
         super().__init__(EvidenceReader(data_dir))
         try:
-            # The log first, so that a running coordinator cannot trim what was not read.
+            # In this order, so that a running coordinator's writes cannot look like a loss.
+            extent = ExtentFile(data_dir).found
             log = scan(data_dir / LEDGER_FILE, LEDGER_KIND)
             self._volumes = Volumes(data_dir)
             facts, end = (record.body for record in log.records), self._volumes.end()
@@ -36,7 +41,10 @@ class Archive(Reports):
                 self.history.apply(value)
         except (OSError, ValueError) as error:
             raise Rejected(f"cannot read {data_dir} as a data directory: {error}") from error
-        if log.damage == "corrupt" or memory.has_gap or self._volumes.is_damaged_at(end):
+        reached = Extent(last=end.slot, open_bytes=log.records[-1].end if log.records else 0)
+        is_short = (extent and reached < extent) or repaired_flaws(data_dir) is None
+        has_hole = log.damage == "corrupt" or memory.has_gap or self._volumes.is_damaged_at(end)
+        if is_short or has_hole:
             self.warning = (
                 f"the ledger in {data_dir} is damaged, so this may lack whatever came after its"
                 f" first {len(self._chosen):,} records. Read another coordinator's directory."
@@ -46,6 +54,16 @@ class Archive(Reports):
         chosen = self._chosen
         yield from self._volumes.values(first, chosen.first)
         yield from (chosen[slot] for slot in range(max(first, chosen.first), len(chosen)))
+
+    def events(self, query: models.EventQuery) -> models.EventPage:
+        page = super().events(query)
+        if page.more or not self.reader.shows_a_loss(query.lane):
+            return page
+        self.warning = (
+            "the events in this directory are damaged, or were never repaired, so some may be"
+            " missing. Read another coordinator's directory."
+        )
+        return replace(page, missing=1)
 
     def bundle(self, number: int) -> bytes:
         return bundle_in(next(self._values(self.find(number).slot)))

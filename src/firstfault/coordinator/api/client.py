@@ -2,18 +2,20 @@
 
 A read goes to one endpoint, and then to all the rest if that is slow or fails, so a frozen
 coordinator costs a moment. An answer that no majority confirmed is used only as a last resort.
-An action is sent to a coordinator that answered, under one request id however often it is
-retried.
+An action goes first to a coordinator that has a quorum, under one request id however often
+it is retried.
 """
 
 import queue
 import ssl
 import threading
+import time
 import uuid
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import lru_cache
 from http.client import UNAUTHORIZED
+from math import inf
 from pathlib import Path
 from typing import Any, TypeVar
 from urllib.parse import quote, urlencode
@@ -26,6 +28,7 @@ from firstfault.coordinator.api.errors import Rejected, Unreachable
 from firstfault.coordinator.api.tokens import read_tokens
 from firstfault.coordinator.api.transport import Answer, exchange
 from firstfault.job import hostlist
+from firstfault.ledger.status import Quorum
 from firstfault.report import models
 from firstfault.wire.members import Location
 from firstfault.wire.peers import Address, parse_address
@@ -68,7 +71,9 @@ class Client:
                 self._token = read_tokens(self._credentials).get(self._role, self._token)
 
     def status(self) -> models.Status:
-        return self._get("/v1/status", models.Status)
+        first = self._get("/v1/status", models.Status)
+        is_outside = self.stale and first.quorum and not first.quorum.has_quorum
+        return (self._put_first(lambda quorum: quorum.has_quorum) if is_outside else None) or first
 
     def incidents(self, last: int = 0) -> list[models.IncidentRow]:
         return self._get("/v1/incidents", list[models.IncidentRow], last=last)
@@ -133,19 +138,24 @@ class Client:
         first = self.status()
         if first.quorum and first.quorum.needs_recover:
             return first
+        return self._put_first(lambda quorum: quorum.needs_recover) or first
+
+    def _put_first(self, suits: Callable[[Quorum], bool]) -> models.Status | None:
+        """The status of a coordinator that suits, if one answers. It is asked first from now on."""
         for answer in self._race("/v1/status", self.endpoints, 0.0):
             found = self._decode(answer.body, models.Status) if answer.code == 200 else None
-            if found and found.quorum and found.quorum.needs_recover:
+            if found and found.quorum and suits(found.quorum):
                 self.endpoints = sorted(self.endpoints, key=lambda each: each != answer.endpoint)
                 return found
-        return first
+        return None
 
     def recover(self, actor: str, absent_lost: bool = False) -> models.Status:
         quorum = self.status_for_recover().quorum
         if absent_lost and quorum:
             self._refuse_if_deciding({m.name for m in quorum.members if m.state == "unreachable"})
         action = models.Action(actor=actor, request_id=uuid.uuid4().hex, absent_lost=absent_lost)
-        return self._send("/v1/recover", action, models.Status)
+        endpoints = self.endpoints[:1] if self.stale else self.endpoints
+        return self._send("/v1/recover", action, models.Status, endpoints)
 
     def _refuse_if_deciding(self, absent: set[str]) -> None:
         for answer in self._race("/v1/status", self.endpoints, 0.0):
@@ -207,17 +217,25 @@ class Client:
 
     def _post(self, path: str, request: msgspec.Struct, kind: type[_T]) -> _T:
         self._read("/v1/history", {"last": 1})  # puts a coordinator with a quorum first
-        return self._send(path, request, kind)
+        if self.stale and len(self.endpoints) > 1:  # a slow majority confirms no read in time
+            self._put_first(lambda quorum: quorum.has_quorum)
+        return self._send(path, request, kind, self.endpoints)
 
-    def _send(self, path: str, request: msgspec.Struct, kind: type[_T]) -> _T:
+    def _send(
+        self, path: str, request: msgspec.Struct, kind: type[_T], endpoints: list[Address]
+    ) -> _T:
         body, answers = msgspec.json.encode(request), []
-        for endpoint in self.endpoints[:1] if self.stale else self.endpoints:
+        # With no majority in sight, one wait for it is enough. A retired one refuses at once.
+        last_try_s = time.monotonic() + READ_TIMEOUT_S if self.stale else inf
+        for endpoint in endpoints:
             answer = exchange(endpoint, self._trust, path, self._headers, ACT_TIMEOUT_S, body)
             if answer.usable:
                 done = self._decode(_body(answer), kind)
                 self.stale = False
                 return done
             answers.append(answer)
+            if time.monotonic() > last_try_s:
+                break
         _reject_token(answers)  # one that was silent may have taken it
         lead = "not confirmed; it may yet take effect, so check `firstfault history`"
         raise Unreachable(_failures(lead, answers))

@@ -21,6 +21,7 @@ from multiprocessing.connection import Connection
 import uvloop
 from msgspec.structs import replace
 
+from firstfault import tasks
 from firstfault.agent.core.contract import METRIC_PREFIX, Acknowledged, Effect
 from firstfault.agent.core.outbox import Outbox
 from firstfault.agent.core.pace import Pace
@@ -278,7 +279,7 @@ class _Driver:
         return self._places[epoch].get(host)
 
     async def run(self, config: Config, names: tuple[str, ...], control: Connection) -> None:
-        beating = asyncio.create_task(self._beat(names))
+        beating = tasks.start(self._beat(names))
         for start in range(0, len(names), CONNECTING_HOSTS):
             hosts = [_Host(self, name, config) for name in names[start : start + CONNECTING_HOSTS]]
             self._hosts.update((host.name, host) for host in hosts)

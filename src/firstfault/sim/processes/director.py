@@ -11,7 +11,7 @@ from typing import Literal
 import httpx
 import msgspec
 
-from firstfault import records
+from firstfault import records, tasks
 from firstfault.config.cluster import Config
 from firstfault.coordinator.api.tokens import strongest_token
 from firstfault.job.topology import Topology
@@ -61,7 +61,7 @@ class Director:
             trusted.load_verify_locations(tls.authority_path(credentials))
             headers["Authorization"] = f"Bearer {strongest_token(credentials)}"
         async with httpx.AsyncClient(verify=trusted, headers=headers, trust_env=False) as client:
-            follows = [asyncio.create_task(self._follow(client, n)) for n in self._config.names]
+            follows = [tasks.start(self._follow(client, n)) for n in self._config.names]
             try:
                 await self._play(client, machines, duration_s)
             finally:

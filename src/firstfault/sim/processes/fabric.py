@@ -12,6 +12,7 @@ from functools import partial
 
 from msgspec import Struct
 
+from firstfault import tasks
 from firstfault.rank.driver.messages import Part
 from firstfault.rank.routes import Address as Assignment
 from firstfault.sim.physical.held import Held, Stream
@@ -57,8 +58,7 @@ class Fabric:
         self.ranks[assignment] = deliver
         if self._own is None:
             self._own = self._layout.rank_endpoint(*assignment)
-            self._listening = self._loop.create_task(self._listen(self._own[0]))
-            self._listening.add_done_callback(lambda task: task.result())
+            self._listening = tasks.start(self._listen(self._own[0]))
 
     def post(self, source: str, to: Sequence[Assignment], message: Message) -> None:
         held, packets = self._held, dict[_Endpoint, _Packet]()

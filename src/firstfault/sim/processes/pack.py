@@ -12,12 +12,12 @@ import signal
 import socket
 import time
 import traceback
-from collections.abc import Coroutine
 from functools import partial
 from typing import Any
 
 import uvloop
 
+from firstfault import tasks
 from firstfault.sim import history as seen
 from firstfault.sim.physical.physics import Act
 from firstfault.sim.processes import control
@@ -57,7 +57,6 @@ class _Pack:
         self._ranks: dict[int, RankShell] = {}
         self._turns: list[control.Turn] = []
         self._plumbing: tuple[Fabric, StorageClient] | None = None
-        self._tasks: set[asyncio.Task[None]] = set()
 
     def _obey(self, message: control.ToPack) -> None:
         match message:
@@ -68,7 +67,7 @@ class _Pack:
             case control.Launch():
                 self._launch(message)
             case control.Haunt():
-                self._spawn(self._haunt(message))
+                tasks.start(self._haunt(message))
             case control.SendSignal(number=number):
                 if tenant := self._agents.get(number) or self._ranks.get(number):
                     tenant.signal(message.signal)
@@ -80,7 +79,7 @@ class _Pack:
                 self._agents[message.number].launcher.ended(message)
             case control.Phase("drain"):
                 self._around.draining = True
-                self._spawn(self._drain())
+                tasks.start(self._drain())
             case control.Phase("finish"):
                 self._around.recorder.flush()
 
@@ -101,7 +100,7 @@ class _Pack:
         agent = self._agents[boot.number] = SimulatedAgent(boot, self._around, on_exit)
         for turn in self._turns:
             agent.turn(turn)
-        self._spawn(agent.run())
+        tasks.start(agent.run())
 
     def _launch(self, launch: control.Launch) -> None:
         on_exit = partial(self._exited, launch.number)
@@ -145,12 +144,6 @@ class _Pack:
             await asyncio.sleep(DRAIN_POLL_S)
         self._around.recorder.flush()
         self._pipe.send(control.Done("drain"))
-
-    def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
-        task = self._loop.create_task(work)
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
-        task.add_done_callback(lambda task: task.result())
 
     def _on_error(self, loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
         """A bug anywhere in a tenant fails the run."""

@@ -7,6 +7,7 @@ from typing import Any, cast
 
 from msgspec import Struct
 
+from firstfault import tasks
 from firstfault.wire.frames import LENGTH, decoder, frame
 
 
@@ -26,7 +27,7 @@ class PackPipe(asyncio.Protocol):
         self._early: list[bytes] = []
         self._unread = bytearray()
         loop = asyncio.get_running_loop()
-        self._opening = loop.create_task(loop.create_unix_connection(lambda: self, sock=sock))
+        self._opening = tasks.start(loop.create_unix_connection(lambda: self, sock=sock))
 
     def send(self, message: Struct) -> None:
         if self._transport is None:

@@ -16,6 +16,7 @@ from typing import Self
 
 from msgspec.structs import replace
 
+from firstfault import tasks
 from firstfault.agent.shell.setup import SHARED_MEMORY
 from firstfault.config.cluster import load_config
 from firstfault.config.writing import dump_toml
@@ -91,7 +92,6 @@ class Share:
         self._step = (0, 0)  # the latest lineage, and its highest step
         self._acked_at_s = -math.inf
         self._draining: set[PackPipe] = set()
-        self._tasks: list[asyncio.Task[None]] = []
         self._began_s = time.monotonic()
 
     def __enter__(self) -> Self:
@@ -123,9 +123,9 @@ class Share:
                 for machine in self._machines.values():
                     machine.keep_a_copy()
             case control.Phase("drain"):
-                self._tasks.append(asyncio.create_task(self._drain(body)))
+                tasks.start(self._drain(body))
             case control.Phase("finish"):
-                self._tasks.append(asyncio.create_task(self._finish(body)))
+                tasks.start(self._finish(body))
             case Arrival():
                 for host in body.hosts:
                     if host in mine:
