@@ -175,14 +175,16 @@ def test_a_count_that_had_moved_after_the_block_goes_on_from_there_once_it_is_me
 
 
 def test_a_rehearsal_leaves_the_scripts_own_files_as_they_were(job, tmp_path):
-    names = "saved", "opened", "replaced", "folder/removed"
-    (tmp_path / "folder").mkdir()
+    names = "saved", "opened", "replaced", "folder/removed", "link"
+    (tmp_path / "folder").mkdir(), (tmp_path / "link").symlink_to("target")
     for name in names:
         (tmp_path / name).write_text("real")
     text = """
         import shutil
         if job.rank == 0:
-            torch.save(0, "saved"), open("opened", "w").close(), shutil.rmtree("folder")
+            torch.save(0, "saved"), open("opened", "w").close()
+            os.rename("folder", "old"), shutil.rmtree("old")
+            os.remove("link"), os.symlink("nowhere", "link")
             open("draft", "w").close(), os.replace("draft", "replaced")
         job.track(model, optimizer)
         for step in job.steps(1):
@@ -190,4 +192,5 @@ def test_a_rehearsal_leaves_the_scripts_own_files_as_they_were(job, tmp_path):
                 train(step)
     """
     assert job(text, flags=["--rehearse"]).told("the job has finished")
-    assert [(tmp_path / name).read_bytes() for name in names] == [b"real"] * 4
+    assert [(tmp_path / name).read_bytes() for name in names] == [b"real"] * 5
+    assert not (tmp_path / "old").exists()

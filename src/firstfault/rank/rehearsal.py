@@ -5,10 +5,10 @@ import shutil
 from contextlib import suppress
 from enum import StrEnum
 from pathlib import Path
-from threading import get_ident
+
+from firstfault.rank.originals import Originals
 
 VARIABLE = "FIRSTFAULT_REHEARSAL"  # tells ranks where the folder is
-BEGAN = "began"  # a file that the first rank makes
 
 # A rehearsal goes in rounds of so many steps, and no loop outlasts its round.
 ROUND_STEPS = 10
@@ -35,23 +35,9 @@ class Scratch:
         """Where a file goes that the script has asked for at `path`."""
         return self.folder.joinpath("exports", *Path(os.path.abspath(path)).parts[1:])
 
-    def keep_original(self, path: Path) -> None:
-        """Before the script replaces or deletes it, unless the rehearsal has made it."""
-        kept = self.folder.joinpath("originals", *path.parts[1:])
-        is_older = path.stat().st_mtime_ns < (self.folder / BEGAN).stat().st_mtime_ns
-        if is_older and path.is_file() and not kept.exists():
-            kept.parent.mkdir(parents=True, exist_ok=True)
-            shutil.copy2(path, draft := self.folder / f"original-{os.getpid()}-{get_ident()}")
-            with suppress(FileExistsError):  # another rank was quicker, and may be writing by now
-                kept.hardlink_to(draft)
-            draft.unlink()
-
     def close(self) -> None:
-        """Puts those files back. If one cannot be, the folder stays, with its copy."""
-        root = self.folder / "originals"
-        for kept in filter(Path.is_file, root.rglob("*")):
-            (path := "/" / kept.relative_to(root)).parent.mkdir(parents=True, exist_ok=True)
-            shutil.copy2(kept, path)
+        """Puts back what the script has replaced. If that fails, the folder keeps its copies."""
+        Originals(self.folder).put_back()
         shutil.rmtree(self.folder, ignore_errors=True)
 
     def is_first(self, name: str) -> bool:

@@ -5,11 +5,15 @@ faults come in the first, second, fourth, eighth... round, so that a script with
 tried in late ones, and starts only a few times.
 """
 
+import sys
 import time
 import traceback
 from collections.abc import Callable
 from pathlib import Path
 
+import torch
+
+from firstfault.rank.originals import Originals
 from firstfault.rank.rehearsal import (
     CHECKPOINT_STEPS,
     KILL_AT,
@@ -23,7 +27,6 @@ from firstfault.torch.checkpoints.saving import Checkpoints
 from firstfault.torch.loop import exits
 from firstfault.torch.loop.commit import CommitPoint
 from firstfault.torch.loop.interlude import start_up_s
-from firstfault.torch.loop.originals import Originals
 from firstfault.torch.loop.step import Step
 from firstfault.torch.loop.steps import Loop
 from firstfault.torch.refusal import RefusalError
@@ -38,7 +41,10 @@ class Rehearsal:
         self._point, self._checkpoints = point, checkpoints
         self._last: Step | None = None
         self._is_resuming = False  # it has a step from before the restart to repeat
-        Originals(scratch, Path(runtime.client.assignment.run_dir)).watch()
+        originals = Originals(scratch.folder)
+        originals.keep_before(torch.serialization, "_open_zipfile_writer", argument=0)
+        if safetensors := sys.modules.get("safetensors.torch"):
+            originals.keep_before(safetensors, "serialize_file", argument=1)
 
     def at_attempt(self, loop: Loop, step: Step) -> None:
         """Before the script is given it."""
