@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from firstfault.attribution.rules import examine
 from firstfault.evidence.events import Fault
-from firstfault.evidence.positions import NotedRecord, Resending
+from firstfault.evidence.positions import UNWATCHED_S, NotedRecord, Resending
 from tests.attribution.scene import LONG, Scene, dp
 
 NOTED = NotedRecord("gpu_off_bus", "Xid 79")
@@ -151,3 +151,32 @@ def test_an_undeclared_allowance_delays_only_the_plan_for_a_rank_that_does_not_r
         else []
     )
     assert found == [(("h2",), "starting", True)] * named
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_rank_that_spins_within_an_undeclared_allowance_is_named():
+    scene = Scene(timeout_s=600)
+    scene.report(0, step=9, still_s=0.0)
+    edit_positions(scene, scene.report(2, still_s=60), {"allowed_s": 600.0, "blocked_on": "device"})
+    assert scene.answer() == ("attributed", "h2")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_rank_that_reads_a_socket_is_not_named():
+    scene = Scene()
+    scene.report(2, enqueued=2, stacks={2: ("socket.py:706 in readinto",)})
+    scene.others_wait_on_rank_2()
+    assert scene.verdict().hosts == ()
+
+
+@pytest.mark.parametrize(
+    "hung",
+    [{"still_s": 0.1, "main_still_s": 60.0}, {"allowed_s": UNWATCHED_S}],
+    ids=["beside a busy thread", "with no group"],
+)
+def test_a_hang_under_an_unchanged_script_is_named_before_its_peers_time_out(hung):
+    scene = Scene(timeout_s=600)
+    scene.job = replace(scene.job, elastic=False)
+    edit_positions(scene, scene.report(2, enqueued=2, still_s=60), hung | {"dormant": True})
+    scene.others_wait_on_rank_2(still_s=60)
+    assert scene.answer() == ("attributed", "h2")

@@ -55,7 +55,7 @@ class Site(Script):
     def lose_agent(self, host):
         self._hosts.remove(host)
 
-    def post(self, host, slot=None, kind="gpu_off_bus", by_agent=False):
+    def post(self, host, slot=None, kind="gpu_off_bus", by_agent=False, ahead_s=0):
         """A fatal record, as a monitor posts one."""
         event = self._scene.fault(0, "device")
         event = replace(
@@ -66,7 +66,7 @@ class Site(Script):
             snapshot=event.snapshot if by_agent else None,
             fault=replace(event.fault, ranks=()),
             slot=self.state.slot if slot is None else slot,
-            wall_ns=self._now().wall_ns,
+            wall_ns=self._now().wall_ns + ahead_s * 10**9,
         )
         self._decider.on_batch(seal([event]), self._now())
 

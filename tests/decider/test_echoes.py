@@ -112,3 +112,12 @@ def test_a_rank_that_dies_of_a_link_after_the_dead_gpus_plan_restarts_with_nobod
     site.wait(8)
     assert [each.verdict.hosts for each in site.state.incidents] == [("h0",), ()]
     assert (site.state.plans[1].replicas, site.state.plans[1].moves) == ((1,), {})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_link_error_is_an_echo_though_its_hosts_clock_is_ahead():
+    site = Site.training(spares=6)
+    site.post("h0", by_agent=True)
+    site.post("h3", kind="nvlink_error", by_agent=True, ahead_s=3)
+    site.wait(3)
+    assert list(site.state.aside) == ["h0"]

@@ -12,4 +12,5 @@ dismissed unused ports, and both now use it from `agent/core/onward.py`.
 
 **Test.** `tests/agent/test_reports.py::test_an_outage_is_forgotten_once_a_script_that_tells_of_no_steps_goes_on`.
 
-**What is left.** A failure within two collectives of the agent's waking still finds the outage standing.
+**Later.** A failure within two collectives of the agent's waking still found the outage standing (K38). A pause now counts only if
+[probes missed the kernel too](../verdicts/an-agent-that-slept-past-the-time-out.md).

@@ -94,7 +94,7 @@ class Position(Struct, frozen=True, array_like=True, gc=False):
     # Since its main thread moved, if that waits for no operation or thread, and others move.
     main_still_s: float = 0.0
     exiting: bool = False  # it has `crashed` by an exception, and its process has yet to end
-    # Within an allowance that its script did not declare, it has not run for the stall limit.
+    # Its main thread has not run for the stall limit, behind an undeclared allowance or a thread.
     dormant: bool = False
 
 

@@ -325,10 +325,10 @@ class Reporter:
 
     def _is_dormant(self, process: Process, now_s: float) -> bool:
         at = process.progress
-        if process.wait.unwoken_s < DORMANT_S or not self._stillness.job.elastic:
+        if process.wait.unwoken_s < DORMANT_S or at.is_declared or at.awaits or process.stall:
             return False
-        is_granted = at.allowed_s > 0 and not (at.is_declared or at.awaits or process.stall)
-        return is_granted and self._stillness.still_s(process, now_s) >= MAX_STALL_LIMIT_S
+        excused_s = self._stillness.still_s(process, now_s) if at.allowed_s else 0.0
+        return max(excused_s, self._stillness.main_still_s(process, now_s)) >= MAX_STALL_LIMIT_S
 
     def _look_at_traffic(self, is_followed: bool, now_s: float) -> None:
         """A stuck connection comes with a stall, and is told like one. Losses may come alone."""

@@ -151,7 +151,8 @@ def check_main_stall(finding: Finding, proof: Proof, evidence: Evidence) -> None
 def check_dormant(finding: Finding, proof: Proof, evidence: Evidence) -> None:
     require(proof.limit_s >= evidence.longest_limit_s, "its limit is too short")
     shown = (each for name in proof.events for each in evidence.report(name).positions)
-    covering = (each.rank for each in shown if each.dormant and each.still_s >= proof.window_s)
+    dormant = (each for each in shown if each.dormant)
+    covering = (at.rank for at in dormant if max(at.still_s, at.main_still_s) >= proof.window_s)
     require({*map(evidence.host, covering)} == {*finding.hosts}, "its rank may be working")
     if not evidence.bundle.has_finishes:
         require(not evidence.witness(proof.control, "control").dormant, "its control is stuck")
