@@ -37,4 +37,9 @@ decided. The note says "may have been decided", since no coordinator can know.
 
 `tests/ledger/test_incarnations.py` has the three cases in virtual time. `test_real_disks.py` rolls back a real coordinator's files,
 runs a plain `recover`, and sees the holder start itself again and the lost `pause` in every coordinator's `status`. The exhaustive
-model does not cover `recover`.
+model did not cover `recover` at first, and so missed [a fork](bugs/ledger/a-forgotten-recover-forked-the-ledger.md).
+
+## Later changes
+
+Comparing incarnations by slot was wrong [over empty disks](bugs/ledger/a-later-recover-had-the-lower-number.md), and waiting for a
+quorum [could wait for ever](bugs/ledger/a-holder-blocked-recover.md). Histories are now compared by which `recover`s each has.

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from firstfault.effects import Now, Send
 from firstfault.store.core import EvidenceStore
 from firstfault.store.holdings import Holdings
-from firstfault.store.messages import Confirm, Confirmation, Listing, LoadPage, Store
+from firstfault.store.messages import Confirm, Confirmation, Enquiry, Listing, LoadPage, Store
 from tests.store.batches import batch
 
 
@@ -136,3 +136,15 @@ def test_a_post_that_is_made_again_is_fetched_where_its_twin_has_expired(expires
     assert site.is_confirmed and site.disks["c0"] == [again]
     expire("c0")
     assert site.confirms(), "that very post is not fetched back"
+
+
+def test_a_repeated_post_that_only_one_store_still_has_comes_to_be_held_by_a_majority():
+    site, posted = Stores(), replace(batch(), posted_s=100)
+    site.give(posted, *site.names)
+    for name in ("c0", "c1"):
+        site.stores[name].forget(Holdings.of([site.disks[name].pop()]))
+    for _ in range(5):
+        site.now_s += 1
+        for name, store in site.stores.items():
+            site.carry_out(name, store.on_enquiry("api", Enquiry(posted)) + store.tick(site.now))
+    assert list(site.disks.values()) == [[posted]] * 3

@@ -153,7 +153,9 @@ def _credentials(folder: Path, peers: list[Peer]) -> Iterator[Check]:
         try:
             tls.client_context(folder, peer)
             read_trust(folder, peer)
-            expiry = read_certificates(path)[0].not_valid_after_utc
+            own, trusted = read_certificates(path)[0], read_certificates(tls.authority_path(folder))
+            chain = [own, *(each for each in trusted if each.subject == own.issuer)]
+            expiry = min(each.not_valid_after_utc for each in chain)
         except ValueError as error:
             yield Check("FAIL", "credentials", str(error))
             continue
