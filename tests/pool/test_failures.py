@@ -82,3 +82,11 @@ def test_a_host_that_no_job_has_had_is_known_once_it_is_to_be_tested():
     site = PoolSite.training()
     site.choose(records.QueueDiagnosis(("new",)))
     assert "new" in site._history.hosts
+
+
+def test_a_line_that_is_posted_in_every_round_costs_only_one_swap():
+    site = PoolSite.training(pp=1, spares=0)
+    for _ in range(3):
+        site.ask(records.QueueDiagnosis(("h1",), "a doubt", fenced=True))
+        site.wait(8)
+    assert [plan.trigger for plan in site.state.plans] == ["eviction", "refill"]

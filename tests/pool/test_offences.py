@@ -178,3 +178,13 @@ def test_two_verdicts_that_one_plan_closes_are_one_origin(first):
     cluster.apply(records.Ruling(both[2], b"", cluster.planner(both).for_failure()))
     diagnose(cluster, h3="passed")
     assert cluster.state.host_state("h3") == "probation"
+
+
+def test_an_outage_that_took_the_coordinator_too_is_not_the_first_hosts_to_boot():
+    site = PoolSite.training(spares=0, pp=1)
+    lose_power(site, "h2")
+    site._hosts.clear()
+    site.restart_coordinator()
+    site.boot("h2")
+    site.wait(4)
+    assert (site.state.incidents[1].closing.how, site.drained) == ("confirmed", [])

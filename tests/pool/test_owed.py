@@ -69,3 +69,14 @@ def test_a_holder_in_doubt_that_had_to_train_on_holds_up_no_restart(has_died):
     site.die("h0") if has_died else site.ask(records.FullRestart("by hand"))
     site.wait(10)
     assert (site.outcomes("h1"), len(site.state.plans)) == (["passed"] * has_died, 1)
+
+
+def test_a_fatal_record_during_those_tests_is_not_hidden_by_the_held_verdict():
+    site = PoolSite.training(spares=0, elastic=False)
+    site.slow.add("h1")
+    site.post("h1", kind="nvlink_error", by_agent=True)
+    site.wait(6)
+    site.post("h1")
+    site.slow.clear()
+    site.wait(6)
+    assert (len(site.state.plans), site.drained) == (0, ["h1"])

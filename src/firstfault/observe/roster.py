@@ -98,6 +98,8 @@ class Roster:
                 self._away_until_s[host] = now_s
             if away_s >= SHORTEST_OUTAGE_S:
                 self._outages[host] = last_s, now_s
+        if previous is None and beat.slot and all(d.phase != "training" for d in beat.duties):
+            self._outages[host] = -inf, now_s  # it may have gone down with this coordinator
         heard_at_s[host] = now_s
         self._alive_until_s.pop(host, None)
         self._overheard.pop(host, None)
@@ -262,12 +264,12 @@ class Roster:
         return self.unheard_s(now_s).keys() - self.missed_only_here(state, now_s) - vouched
 
     def lost_together(self, now_s: float) -> set[str]:
-        """Hosts that are silent or just back, and fell silent in the same moment as another."""
+        """Hosts that are silent or just back, and went with another, or with this coordinator."""
         lately = self._outages.items()
         self._outages = {host: each for host, each in lately if now_s - each[1] < OUTAGE_KEPT_S}
         began_s = {host: from_s for host, (from_s, _) in self._outages.items()}
         began_s |= {h: self._heard_at_s[h] for h in self.overdue_s(now_s, SHORTEST_OUTAGE_S)}
-        return {
+        return {host for host, at_s in began_s.items() if at_s == -inf} | {
             host
             for one, other in pairwise(sorted(began_s, key=began_s.__getitem__))
             if began_s[other] - began_s[one] <= self.patience_s

@@ -41,6 +41,7 @@ class Hosts:
         # Hosts that have returned to the pool and run no ranks since, and from which incidents.
         self.untried: dict[str, set[int | None]] = {}
         self.halted: dict[str, int] = {}  # holder -> the incident whose plan waits for its tests
+        self.reposted: dict[str, int] = {}  # host -> when a line that was posted again fenced it
         self._wishes: dict[str, Wanted] = {}  # for the tests that no reason makes a host wait for
         self._echoes_to_ns: dict[str, int] = {}  # the part of `echoed` that dead GPUs explain
         self._links_passed: dict[str, int] = {}  # host -> the entry in which they last did
@@ -135,6 +136,7 @@ class Hosts:
                 standings.release(record.hosts)
                 self._forget_wishes(record.hosts)
                 self.outages.end(record.hosts)
+                self.reposted = {h: at for h, at in self.reposted.items() if h not in record.hosts}
                 self.paths = {p: at for p, at in self.paths.items() if not {*p} & {*record.hosts}}
                 if not record.automatic:
                     self.released.update(dict.fromkeys(record.hosts, slot))
@@ -182,6 +184,7 @@ class Hosts:
         """After each record."""
         self.standings.age(oldest_ns)
         self.paths = {path: at_ns for path, at_ns in self.paths.items() if at_ns >= oldest_ns}
+        self.reposted = {host: at_ns for host, at_ns in self.reposted.items() if at_ns >= oldest_ns}
         owed = dict(self._owed())
         for host, wish in self._wishes.items():
             if wish.requested:
@@ -225,6 +228,7 @@ class Hosts:
                 doubt = Reason("doubt", record.reason, wall_ns, None, why, wanted=wanted)
                 self.standings.add(host, doubt)
                 self.lately_released.pop(host, None)
+                self.reposted.update({host: wall_ns} if requested else {})
             else:
                 self._wishes[host] = replace(wanted, requested=requested)
 

@@ -5,6 +5,7 @@
 | Is only noted, as no rank is known to depend on it | A note: its host is given no new place |
 | Is of a host that is out already | One more reason, which confirms a verdict that replaced it |
 | Is of a host that the job does not list, or no job runs | A quarantine, so that it is drained |
+| Is of a host whose verdict for a lesser device error is held | Likewise |
 | Is the same, but under observe-only | A reason that keeps its host out, and drains nothing |
 | Is of a link, and came as another host's GPU died | An *echo*, which counts for nothing |
 | Was in the backlog of an agent that was down at its release | A suspicion, until a test passes |
@@ -17,6 +18,7 @@ from math import inf
 
 from firstfault import records
 from firstfault.attribution.records import LINK_MOMENT_S
+from firstfault.attribution.verdict import claim_of
 from firstfault.effects import Now
 from firstfault.evidence.events import COVERED, LINK_ERROR, Event
 from firstfault.evidence.positions import NotedRecord
@@ -84,7 +86,7 @@ class FatalRecords:
         fatal = {
             host: _words(host, event)
             for host, event in (of_links | self._convicting).items()
-            if event.slot <= state.slot and self._gets_no_verdict(host)
+            if event.slot <= state.slot and self._gets_no_verdict(event)
         }
         job = state.job if state.begun else self._first_job
         if job and job.policy.observe_only:
@@ -143,8 +145,12 @@ class FatalRecords:
     def _links_have_settled(self, now_s: float) -> bool:
         return now_s - self._linked_at_s >= LINK_MOMENT_S
 
-    def _gets_no_verdict(self, host: str) -> bool:
-        state = self._state
+    def _gets_no_verdict(self, event: Event) -> bool:
+        state, host = self._state, event.host
+        held = (each for incident in state.held() for each in incident.verdict.findings)
+        origins = (each for each in held if each.trouble == "broken" and claim_of(each) == "origin")
+        if not event.is_link_record and any(each.hosts == (host,) for each in origins):
+            return True
         return not state.running or host not in state.known or state.standings.is_condemned(host)
 
     def _is_news(self, event: Event) -> bool:

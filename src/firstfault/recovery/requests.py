@@ -56,9 +56,11 @@ def resolve(
             has = state.standings.has
             clean = (h for h in request.hosts if not (has(h, "record") or has(h, "noted")))
             return replace(request, unrecorded=tuple(host for host in clean if host not in broken))
-        case records.QueueDiagnosis(fenced=True):  # no plan could take a holder out to be tested
+        case records.QueueDiagnosis(fenced=True):
             stays = state.job.policy.observe_only and any(map(state.runs_ranks, request.hosts))
-            return replace(request, fenced=not stays)
+            # A monitor may post the same line in every round, and one test has answered it.
+            is_answered = all(host in state.hosts.reposted for host in request.hosts)
+            return replace(request, fenced=not (stays or is_answered))
         case records.QueueDiagnosis():
             placed = (host for host in request.hosts if state.runs_ranks(host))
             _refuse("only idle hosts are tested, so first evict", placed)
