@@ -378,8 +378,7 @@ def pods_with_stamps_and_equal_pids():
         ending = timed_out(2 * place, 2 * place + 1) + torchrun(place, 0, -6, host=pod, pid=71)
         if place == 1:
             ending = torchrun(place, 1, -9, "09:00:50", host=pod, pid=72)
-        at = "09:00:50" if place == 1 else "09:10:50"
-        lines += under(f"[pod/{pod}/pytorch] 2026-05-04T{at}.1Z ", ending)
+        lines += under(f"[pod/{pod}/pytorch] 2026-05-04T09:10:50.1Z ", ending)
     return {"pods.txt": lines + under("[pod/fit-worker-3/pytorch] ", steps())}, "fit-worker-1"
 
 

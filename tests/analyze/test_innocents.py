@@ -528,7 +528,7 @@ def test_an_undated_record_convicts_no_host_that_waited_like_the_rest(
     [
         ("", lambda text: text.encode("utf-16"), "unattributed"),
         (".xz", lambda text: lzma.compress(text.encode()), "unattributed"),
-        ("", lambda text: text.encode("utf-16-le"), "ambiguous"),
+        ("", lambda text: text.encode("utf-16-le"), "unattributed"),
         ("", lambda text: b"", "ambiguous"),
         ("", lambda text: text.partition("step: 502")[0].encode(), "ambiguous"),
         ("", lambda text: text.partition("step: 500")[0].encode(), "ambiguous"),

@@ -5,7 +5,9 @@
     collect, logfile, dumps           read each file by itself
     wrappers, repeats                 undo what a collector did, and count a repeat unread
     paths, who, restarts              what its path, its labels and its start-up lines say of it
+    zones                             the zone of a line that a collector dated
     runs                              which files are of the run that failed
+    listings                          which rows of a cluster's lists are about this job
     names                             the hosts' names, and which host each file is from
     identities, layout, jobfile       the process that each line is of, and each rank's host
     renumbering                       the ranks that a host had only in an earlier start
@@ -22,5 +24,5 @@ The rest turns that into the facts that a live job's agents would have reported:
     boots, records, faults            which alarming lines are this failure's
     rivals                            whether an error singles out its host
     evidence                          the bundle, for firstfault.attribution
-    doubts                            whether a sound host could have left the same files
+    doubts, accusers                  whether a sound host could have left the same files
 """

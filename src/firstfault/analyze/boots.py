@@ -3,6 +3,7 @@
 import re
 from collections.abc import Sequence
 
+from firstfault.analyze import paths
 from firstfault.analyze.identities import Line
 from firstfault.evidence.logs import stamps
 
@@ -32,7 +33,7 @@ class Boots:
         uptime_s, last_s = stamps.uptime_s(line.note.text), line.log.last_uptime_s
         return (
             self.is_followed(line)
-            or bool(_OF_AN_EARLIER_BOOT.search(line.log.path.lower()))
+            or bool(_OF_AN_EARLIER_BOOT.search(_without_its_host(line).lower()))
             or (uptime_s is not None and last_s is not None and 2 * last_s < uptime_s)
             or self.is_replayed(line)
         )
@@ -50,3 +51,8 @@ class Boots:
             return False
         then_s, now_s = (stamps.uptime_s(each.note.text) or 0.0 for each in (report, line))
         return now_s - then_s <= REPORT_S and 0 < line.note.last - report.note.last <= REPORT_LINES
+
+
+def _without_its_host(line: Line) -> str:
+    """Its file's path. A host's name may hold any word."""
+    return paths.without_host(line.log.path, line.who.host)

@@ -37,6 +37,7 @@ MAX_DUMP_BYTES = 256 << 20
 MAX_LINE_CHARS = 1 << 20  # a longer line is read in pieces
 MAX_FILES_PER_TASK = 256
 PIECE_BYTES = 1 << 16
+MIN_BYTES_PER_NUL_RUN = 8
 
 # The answers that test sets ship beside their evidence. They are never opened.
 _ANSWER_KEYS = frozenset(("expect.json", "fault_injection.log"))
@@ -44,6 +45,7 @@ _NOT_LOGS = (".md", ".py", ".sh", ".toml", ".yaml", ".yml", ".pt", ".safetensors
 _ARCHIVES = (".tar", ".tar.gz", ".tgz", ".zip", ".xz", ".bz2", ".zst")
 _DUMP_NAME = re.compile(r"(\d+)(?:\.(?:json|pkl|pickle))?(?:\.gz)?$")
 _JSON_DUMP = re.compile(rb'(?:\xef\xbb\xbf)?\s*\{\s*"(?:version|entries|pg_|nccl_|comm_lib)')
+_NULS = re.compile(rb"\0+")
 _GZIP = b"\x1f\x8b"
 
 
@@ -198,8 +200,10 @@ def _read(root: str, path: str, shown: str, patterns: tuple[str, ...]) -> Dump |
         if head.startswith((BOM_UTF16_LE, BOM_UTF16_BE)):
             raise ValueError("it is UTF-16 text: save it as UTF-8")
         numbered = _DUMP_NAME.search(shown.rpartition("/")[2])
-        named_json = numbered is not None and ".json" in numbered[0]
+        named_json = numbered is not None and ".json" in numbered[0] and not wrappers.has_rows(head)
         if not (dumps.is_pickle(head) or named_json or _JSON_DUMP.match(head)):
+            if _is_full_of_nuls(head, stream):
+                raise ValueError("it is full of NUL bytes, so binary or UTF-16: save it as UTF-8")
             stream.seek(0)
             return _read_log(stream, shown, patterns)
         if numbered is None or int(numbered[1]) >= dumps.MAX_RANKS:
@@ -215,12 +219,22 @@ def _read(root: str, path: str, shown: str, patterns: tuple[str, ...]) -> Dump |
         raise ValueError(f"it is not a whole dump: {error}") from error
 
 
+def _is_full_of_nuls(piece: bytes, rest: io.FileIO | gzip.GzipFile) -> bool:
+    """A crash or a truncation leaves a few long runs of them, in a log that can still be read."""
+    while not piece.strip(b"\0"):
+        if not (piece := rest.read(PIECE_BYTES)):
+            return True
+    runs = len(_NULS.findall(piece)) if b"\0" in piece else 0
+    return runs > max(1, len(piece) // MIN_BYTES_PER_NUL_RUN)
+
+
 def _read_log(stream: io.FileIO | gzip.GzipFile, path: str, patterns: tuple[str, ...]) -> Log:
     named = paths.fields(path)
-    log = Log(path, named, named_in(named))
+    log = Log(path, named, named_in(named), paths.is_a_kernel_log(path))
     text = io.TextIOWrapper(stream, "utf-8-sig", "replace")
     try:
-        lines = wrappers.unwrapped(iter(partial(text.readline, MAX_LINE_CHARS), ""))
+        written = iter(partial(text.readline, MAX_LINE_CHARS), "")
+        lines, log.is_reversed = wrappers.unwrapped(written)
         logfile.condense(lines, log, *_readers(patterns))
     except (OSError, EOFError, zlib.error) as error:
         log.damage = str(error)

@@ -11,6 +11,7 @@ from typing import get_args
 
 from msgspec.structs import replace
 
+from firstfault.analyze.accusers import Accusers
 from firstfault.analyze.evidence import Evidence
 from firstfault.analyze.identities import Identities
 from firstfault.analyze.records import Record
@@ -24,6 +25,7 @@ MANY_HOSTS = 3  # two do break together by chance
 _OF_SOUND_MACHINES = frozenset(("node_failure", "port_down", "gid_changed", "kernel_panic"))
 _OF_THE_LAUNCH = frozenset(("launch_failed", "ssh_failed", "start_failed"))
 _OF_A_STILL_RANK = ("hang", "no_last_words", "lost_peer", "silent_host")
+_ON_OTHERS_WORD = ("no_last_words", "lost_peer", "silent_host", "unreachable_host", "dead_path")
 _CHECK_DATE = "The record may be old. Check its boot and its time zone, and test the host."
 _STRENGTH: tuple[Outcome, ...] = get_args(Outcome)
 
@@ -91,7 +93,40 @@ class _Doubts:
             yield from self._shared(record)
         if finding.rule in _OF_A_STILL_RANK or (record and "storage" in record.line.fields):
             yield from self._storage_lost(finding.hosts)
+        if finding.rule in _ON_OTHERS_WORD:
+            yield from self._not_shown_by_others(finding)
         yield from self._of_another_start(finding.hosts)
+
+    def _not_shown_by_others(self, finding: Finding) -> Iterator[_Doubt]:
+        accusers = Accusers(self._stories, self._identities.lines)
+        if line := accusers.shared_address():
+            yield _Doubt(
+                "unattributed",
+                f"ranks failed to connect to {line.text('peer')}, which is no one host's address",
+                "Choose an interface that joins the hosts, as with NCCL_SOCKET_IFNAME.",
+                link=Link("record", line.who.host, line.quoted),
+            )
+        if line := accusers.failed_look_up(finding.hosts):
+            yield _Doubt(
+                "ambiguous",
+                "its name could not be looked up, so nothing may have been sent to it",
+                "Check the name server, and whether that name was known to it.",
+                link=Link("record", line.who.host, line.quoted),
+            )
+        if finding.outcome == "attributed" and (line := accusers.gave_up(finding.hosts)):
+            yield _Doubt(
+                "ambiguous",
+                "it may have given up a wait",
+                "Read its last lines. If it had waited, dumps would show for whom.",
+                link=Link("record", line.who.host, line.quoted),
+            )
+        if late := tuple(accusers.latecomers()):
+            because = f"{name_hosts(late)} may have started again after the job's last step"
+            check = "Find out why, as with `kubectl logs --previous`."
+            yield _Doubt("ambiguous", because, check, late)
+        if finding.rule == "unreachable_host" and (lost := accusers.accused_in_turn(finding.hosts)):
+            because = f"it had itself lost {name_hosts(tuple(lost))}, which said nothing"
+            yield _Doubt("ambiguous", because, "Test each, and the paths between.", tuple(lost))
 
     def _of_another_start(self, hosts: Sequence[str]) -> Iterator[_Doubt]:
         """A host that was replaced leaves its logs behind, and the next may have left none."""

@@ -29,11 +29,13 @@ class Evidence:
     bundle: Bundle
     stories: Stories
     faults: dict[str, Record]  # by the id of its event
-    noted: list[Record]  # of the time of the failure, and of a kind that never convicts
+    noted: list[Record]  # may be of this failure, but cannot convict
 
 
-def assemble(collected: Collected, identities: Identities, suspects: Sequence[Line]) -> Evidence:
-    """`suspects` are from `outright.rerun_suspects`."""
+def assemble(
+    collected: Collected, identities: Identities, suspects: Sequence[Line], rows: Sequence[Line]
+) -> Evidence:
+    """`suspects` are from `outright.rerun_suspects`, and `rows` from `listings.sift`."""
     layout, stories = identities.layout, Stories(collected.logs, identities)
     positions: dict[int, Position] = {}
     silent: list[str] = []
@@ -50,10 +52,12 @@ def assemble(collected: Collected, identities: Identities, suspects: Sequence[Li
         if logged is None or (logged.state != "crashed" and (knows or not logged.pending)):
             positions[rank] = dumped
     links = faults.link_errors(stories)
-    weighed = records.weigh(stories, collected.logs)
+    weighed, unplaced = records.placed(stories, records.weigh(stories, collected.logs), rows)
     found, leads = faults.select(stories, weighed, positions, silent, links)
     if not found and (said := outright.said(stories, suspects)):
         found, leads = said
+    if not (found or stories.ran_out):
+        leads = [*leads, *unplaced]
     job = layout.job(record.host for record in found)
     events = _Events(job, positions)
     cited = {events.fault(record): record for record in found}
@@ -77,8 +81,8 @@ def assemble(collected: Collected, identities: Identities, suspects: Sequence[Li
         loudest=_loudest(stories),
         final=True,
     )
-    noted = [r for r in weighed if faults.is_only_noted(r) and r.grade != "shifted"]
-    return Evidence(bundle, stories, cited, noted)
+    noted = [r for r in weighed if faults.is_only_noted(r) or r.grade == "shifted"]
+    return Evidence(bundle, stories, cited, noted + unplaced)
 
 
 def _is_before_a_time_out(line: Line) -> bool:

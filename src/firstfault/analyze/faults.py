@@ -26,9 +26,9 @@ from firstfault.evidence.positions import Position
 LATE_LINK_ERROR_S = 60.0  # after the first error, so it is about a peer that had died of that
 
 _OF_THE_NETWORK = frozenset(("port_down", "nic_fatal", "gid_changed"))
-_LOOPBACK = re.compile(r"localhost|127\.|::1$")
 _TIME_OUT = re.compile(r"[Tt]ime(?:d )?[Oo]ut")
 _MENTIONED, _RAISED, _FATAL = range(3)
+_OF_ANY_CALL = frozenset(("nccl_error", "nccl_unwind"))  # they say only that it failed
 _MAY_BE_CAUGHT = frozenset(("exception", "cuda_oom"))
 
 
@@ -56,7 +56,7 @@ def link_errors(stories: Stories) -> dict[Who, tuple[Line, str]]:
 
     def far_end(line: Line) -> str:
         address = bare(line.text("peer"))
-        is_remote = witnesses[address] >= WITNESSES_NEEDED and not _LOOPBACK.match(address)
+        is_remote = witnesses[address] >= WITNESSES_NEEDED and not stories.is_shared(address)
         return stories.peer(line) or (address if is_remote else "")
 
     return {who: (line, far_end(line)) for who, line in links.items()}
@@ -93,6 +93,8 @@ def select(
     faults = rivals.settle(stories, faults, silent)
     if rivals.may_follow_a_quiet_host(stories, faults):
         return [], faults
+    if killed := rivals.killed_beside(stories, faults, weighed):
+        return [], [*faults, *killed]
     if faults or signs.suspects:
         return faults, []
     exits = [record for record in _lone_exit(stories) if signs.is_on_every_path(record.host)]
@@ -211,7 +213,7 @@ def _odd_networks(stories: Stories) -> list[Record]:
 
 
 def _lone_exit(stories: Stories) -> list[Record]:
-    """The processes that failed without a word, if all are on one host and nothing came before.
+    """The processes that failed and gave no cause, if all are on one host and nothing came before.
 
     A waiter's own watchdog ends it in the same way, so this is only a lead.
     """
@@ -221,7 +223,7 @@ def _lone_exit(stories: Stories) -> list[Record]:
             who.host, structs.replace(line, role="software", kind="exited"), "doubtful", who.rank
         )
         for who, story in stories.all.items()
-        if (line := story.failing_exit) and not story.lines
+        if (line := story.failing_exit) and all(x.kind in _OF_ANY_CALL for x in story.lines)
         if who.rank is not None or who.host not in spoke
     ]
     hosts = {record.host for record in exits}
@@ -277,7 +279,7 @@ def _without_shifted(weighed: list[Record], signs: "_Signs") -> list[Record]:
     ]
 
 
-def _may_be_a_wait(stories: Stories, error: Line) -> bool:
+def may_be_a_wait(stories: Stories, error: Line) -> bool:
     """On a peer, in the script's own code or in a library that no pattern knows."""
     if error.kind not in ("exception", "killed"):
         return False
@@ -304,7 +306,7 @@ def _grade_error(stories: Stories, story: Story, error: Line, ran_out: bool) -> 
     host = story.who.host
     if stories.clocks.may_be_of_an_earlier_run(host):
         return "doubtful"
-    if _may_be_a_wait(stories, error) or (
+    if may_be_a_wait(stories, error) or (
         _may_be_noise(stories, host, error) and _has_a_rival(stories, host)
     ):
         return "doubtful"
@@ -372,7 +374,7 @@ class _Signs:
             return True
         if not self._heard:
             return record.grade != "doubtful" and not record.ended
-        if _may_be_a_wait(self._stories, record.line):
+        if may_be_a_wait(self._stories, record.line):
             return False
         if not hardware and self._was_stopped_for_a_sibling(record.line):
             return False

@@ -106,10 +106,7 @@ class _Files:
     def _form(self, path: str) -> str:
         """Equal for the same file of two hosts or ranks."""
         path = paths.without_random_folders(paths.before_rotation(path.removesuffix(".gz")))
-        host = self._names.in_path(path)
-        for name in (host, host.partition(".")[0]) if host else ():
-            path = path.replace(name, "*")
-        return _DIGITS.sub("", path)
+        return _DIGITS.sub("", paths.without_host(path, self._names.in_path(path)))
 
     def _owners(self, path: str, host: str) -> Iterator[str | int]:
         if rank := paths.fields(path).get("rank"):

@@ -10,7 +10,7 @@ from collections.abc import Iterator, Sequence
 from msgspec import Struct
 from msgspec.structs import astuple, replace
 
-from firstfault.analyze import layout, lives, names, paths, renumbering
+from firstfault.analyze import layout, lives, names, renumbering
 from firstfault.analyze.collect import Collected
 from firstfault.analyze.dumps import MAX_RANKS
 from firstfault.analyze.jobfile import JobFile
@@ -45,7 +45,8 @@ class Line(Struct, gc=False, eq=False):
 
     @property
     def quoted(self) -> str:
-        return f"{self.log.path}:{self.note.last}: {self.note.text}"
+        log, at = self.log, self.note.last
+        return f"{log.path}:{log.lines + 1 - at if log.is_reversed else at}: {self.note.text}"
 
 
 class Identities:
@@ -72,6 +73,10 @@ class Identities:
         named = [host for host in self.names.hosts if host not in left]
         self.layout, self.contradiction = layout.place(ties, named, described)
         self.left_behind = left - self.layout.by_host.keys()
+        for host, rank in self._former:  # if nobody is seen to have it since, any of them may
+            is_vacant = rank < self.layout.ranks and self.layout.host(rank).startswith(UNNAMED)
+            if is_vacant and sum((each, rank) in self._former for each in self.left_behind) > 1:
+                self.contested.setdefault(rank, set()).update({host} & self.left_behind)
         resolved: dict[Who, Who] = {}
         for line in self.lines:
             if (who := resolved.get(line.who)) is None:
@@ -193,7 +198,7 @@ class Identities:
             rank, host = log.who.rank, self.names.of_file(log.path)
             if rank is not None and host and not log.notes:
                 ties.hosts[rank] = host
-            if host and not log.notes and not paths.is_a_kernel_log(log.path):
+            if host and not log.notes and not log.is_a_kernels:
                 ties.ran.add(host)
         for who in dict.fromkeys(line.who for line in self.lines):
             if who.pid is not None and (who.rank is not None or who.local_rank is not None):

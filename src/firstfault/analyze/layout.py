@@ -69,10 +69,19 @@ class Layout:
         """Whether every rank is on another host. A name of another form may be an alias of one."""
         return host not in self.by_host and _DIGITS.sub("0", host) in self._forms_if_complete
 
+    def may_leave_out(self, host: str) -> bool:
+        """Whether it does, unless this is another name for one of its hosts."""
+        return self.is_complete and host not in self.by_host and not host.startswith(UNNAMED)
+
+    @cached_property
+    def is_complete(self) -> bool:
+        """Whether every rank's host is known by name."""
+        is_named = bool(self.hosts) and not any(x.startswith(UNNAMED) for x in self.by_host)
+        return self.size_is_stated and is_named
+
     @cached_property
     def _forms_if_complete(self) -> set[str]:
-        complete = self.size_is_stated and not any(x.startswith(UNNAMED) for x in self.by_host)
-        return {_DIGITS.sub("0", host) for host in self.by_host} if complete else set()
+        return {_DIGITS.sub("0", host) for host in self.by_host} if self.is_complete else set()
 
     def group(self, rank: int, axis: str) -> range:
         stride, size = self.axes[axis]

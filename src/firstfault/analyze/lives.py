@@ -8,7 +8,8 @@ clock. Those that a host logged steps after are over on every host, though the o
 from __future__ import annotations
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from itertools import zip_longest
 from math import inf
 from typing import TYPE_CHECKING
 
@@ -19,24 +20,85 @@ if TYPE_CHECKING:
     from firstfault.analyze.layout import Layout
 
 AT_ONCE_S = 1.0  # a launcher signals all its ranks within this
+TOGETHER_S = 10.0  # too short a time in which to start again, train and fail
 
 
 def outlived(lines: Sequence[Line], layout: Layout) -> set[Line]:
     by_host = _by_host(lines)
     ends = {host: _ends(own, len(layout.ranks_on(host))) for host, own in by_host.items()}
     steps = [line for line in lines if line.kind == "progress"]
-    if steps:
-        over = max(sum(_precedes(end, x) for end in ends.get(x.who.host, ())) for x in steps)
-    else:
-        over = max(map(len, ends.values()), default=0) - 1
-    found: set[Line] = set()
+    stepped_past = ([end for end in ends.get(x.who.host, ()) if _precedes(end, x)] for x in steps)
+    passed = max(stepped_past, key=len, default=[])
+    over = len(passed) if steps else max(map(len, ends.values()), default=0) - 1
+    found = _before_a_launch(lines)
     for host, own in by_host.items() if over > 0 else ():
+        # A launcher that gave up may have joined late, so that its only life is the job's last.
         gave_up = [line for line in own if line.kind == "launcher_summary"]
-        restarted = [x for x in ends[host][:over] if not any(_precedes(x, y) for y in gave_up)]
-        restarted = ends[host][: max(len(restarted), min(over, len(ends[host]) - 1))]
-        for end in restarted[-1:]:
-            found.update(x for x in own if x.log is end.log and x.note.last <= end.note.last)
+        restarted = [
+            end
+            for end, other in zip_longest(ends[host][:over], passed[: len(ends[host])])
+            if _ended_together(end, other, own) or not any(_precedes(end, x) for x in gave_up)
+        ]
+        count = max(len(restarted), min(over, len(ends[host]) - 1))
+        if count > 0:
+            found.update(_through(ends[host][count - 1], own, ends[host][count:]))
     return found
+
+
+def _through(end: Line, own: Sequence[Line], later: Sequence[Line]) -> Iterator[Line]:
+    """A host's lines up to the end of a life, and the summary that repeats that end."""
+    until = later[0].note.first if later else inf
+    for line in own:
+        is_a_summary = line.note.is_exit and line.note.who.pid == end.note.who.pid
+        if line.log is end.log and line.note.last <= (until - 1 if is_a_summary else end.note.last):
+            yield line
+
+
+def _ended_together(end: Line, other: Line | None, own: Sequence[Line]) -> bool:
+    """By their dates, unless the first one's host was launched only after the other's end."""
+    if not (other and other.stamp and end.stamp):
+        return False
+    launches = (x.stamp for x in own if x.kind == "launched" and x.stamp and _precedes(x, end))
+    is_new = any(stamp.since(other.stamp) > 0 for stamp in launches)
+    return abs(end.stamp.since(other.stamp)) <= TOGETHER_S and not is_new
+
+
+def _before_a_launch(lines: Sequence[Line]) -> set[Line]:
+    """What was logged before torchrun itself began again, if that start has a story of its own.
+
+    It has if it stepped, or if most hosts took part and one had a fault. Otherwise it is only the
+    sequel to the failure before it.
+    """
+    launches = [line for line in lines if line.kind == "launched"]
+    again = [x for x in launches if x.note.repeats > 1 and (x.who.host or "again" in x.fields)]
+    told: dict[tuple[str, str], list[Line]] = defaultdict(list)  # under "", by any host
+    for line in lines if again else ():
+        for host in {line.who.host, ""}:
+            told[line.log.path, host].append(line)
+    of = {launch: told[launch.log.path, launch.who.host] for launch in again}
+    telling = ("software", "hardware") if 2 * len(of) > len(launches) else ()
+    went_on = (
+        launch.note.repeats
+        for launch, own in of.items()
+        if any(_precedes(launch, x) for x in own if x.kind == "progress" or x.role in telling)
+    )
+    count = max(went_on, default=0)
+    past = [launch for launch in of if launch.note.repeats <= count]
+    found = {line for launch in past for line in of[launch] if _precedes(line, launch)}
+    return found.union(_in_other_files(past, lines))
+
+
+def _in_other_files(launches: Sequence[Line], lines: Sequence[Line]) -> Iterator[Line]:
+    """A rank's own file shows no launch. But had it raised since, its launcher would have ended."""
+    by_host = _by_host(lines) if launches else {}
+    for launch in launches:
+        own = by_host.get(launch.who.host, ())
+        has_ended = any(x.role != "benign" and _precedes(launch, x) for x in own)
+        for line in own:
+            is_a_ranks = line.log is not launch.log and line.log.who.is_a_process
+            is_unreported = line.note.traced and not (line.stamp or has_ended)
+            if is_a_ranks and (is_unreported or _precedes(line, launch)):
+                yield line
 
 
 def before_the_last(lines: Sequence[Line]) -> set[Line]:
@@ -100,7 +162,9 @@ def _ends(lines: Sequence[Line], ranks: int) -> list[Line]:
 
 
 def _is_torchruns(line: Line) -> bool:
-    """Its summary repeats a failure, with no stamp."""
+    """Its summary repeats a failure, with the rank, and with no stamp but a collector's."""
+    if "rank" in line.fields:
+        return False
     is_a_stop = line.kind == "sigterm" and "closing signal" in line.note.text
     return line.note.is_exit and line.stamp is not None and (is_a_stop or _is_a_failure(line))
 

@@ -41,7 +41,7 @@ CONTINUED_WITHIN_LINES = 40  # a C++ stack trace may lie between an error and it
 # Lines of one process that are alike in kind and in these fields are repeats.
 _IDENTITY = frozenset(
     {"group", "group_rank", "seq", "group_size", "xid", "tasks", "network"}
-    | {"peer", "address", "pci", "device", "bus_id"}
+    | {"peer", "address", "pci", "device", "bus_id", "server", "age", "job"}
 )
 _TELLS_APART = _IDENTITY | {"host", "printed_by", "rank", "local_rank", "pid"}
 _UNREAD = Reading("benign", "unknown", {})  # of a repeat, until it is known to be the last
@@ -51,7 +51,7 @@ _FIELDS_KEPT = frozenset(("address", "bus_id", "group_size", "world_size", "adap
 _KINDS_KEPT = frozenset(
     {"progress", "port_up", "driver_load", "started", "launched", "placement", "introduction"}
     | {"drive_error", "other_device_error", "word_of_a_wait", "pipeline"}
-    | {"boot", "boot_report", "storage_back"}
+    | {"boot", "boot_report", "storage_back", "pod_started", "name_not_found"}
     | ras.ROWS
     | _OF_LATER_LINES
 )
@@ -80,12 +80,14 @@ class Log(Struct, array_like=True, gc=False, tag="log"):
     path: str
     named: dict[str, str]  # what its path says of it
     who: Who  # whose it is, by that
+    is_a_kernels: bool = False  # by that too
     lines: int = 0
     notes: list[Note] = []  # in the order of their first lines
     began: Stamp | None = None
     ended: Stamp | None = None
     last_uptime_s: float | None = None
     earlier_runs_end: int = 0  # the line, if the file holds any
+    is_reversed: bool = False  # its latest line is first, so its notes count from its end
     damage: str = ""  # why it could not be read to its end
     earlier_suspects: list[Note] = []  # results that an earlier run left for the last to check
 
@@ -112,6 +114,7 @@ class _Condenser:
         self.last_frame = -sys.maxsize
         self.section = NOBODY  # in a file that was joined from several
         self._ras = ras.Report()
+        self._last_report = ""  # of a failure, by torchrun
         self._whos: dict[tuple[object, ...], Who] = {}
         self._paces: dict[object, _Pace] = {}
         self._anyone = _Pace(0)  # stands in for those that log no steps: the job needs them too
@@ -156,8 +159,10 @@ class _Condenser:
             if named := self._ras.read(reading):
                 self.take(number, line, named, label)
             return None
+        depends_on_others = "node_died" in reading.fields
+        if depends_on_others and (host := self._rows.pop(label, {}).get("host")):
+            reading = Reading("hardware", "node_failure", {"host": host})
         kind, fields = reading.kind, reading.fields
-        depends_on_others = False
         if kind in _OF_LATER_LINES:
             self._hold(label, reading, number)
             return None
@@ -188,6 +193,8 @@ class _Condenser:
             self.restarts.failed(number, reading, is_exit)
         elif kind in ("started", "launched"):
             self.restarts.started(number, label, reading)
+            if kind == "launched" and self._follows_a_run(line):
+                reading = Reading(reading.role, kind, fields | {"again": 1})
             depends_on_others = True
         note = self.notes.get(key := (voice, who, kind, is_exit, detail))
         if note is None:
@@ -196,6 +203,8 @@ class _Condenser:
         else:
             self._repeat(note, voice, is_error, number, line)
         note.reading, note.of_a_thread = reading, bool(heading)
+        if is_exit and "local_rank" in fields and not depends_on_others:
+            self._last_report = line
         if depends_on_others or heading:
             return None
 
@@ -210,6 +219,11 @@ class _Condenser:
             return True
 
         return again
+
+    def _follows_a_run(self, line: str) -> bool:
+        """By its date too, since it may only begin the next of several files that were joined."""
+        ended = stamps.wall(self._last_report) if self._paces else None
+        return bool(ended and (now := stamps.wall(line)) and now.since(ended) > 0)
 
     def _repeat(self, note: Note, voice: object, is_error: bool, number: int, line: str) -> None:
         last, note.repeats = note.last, note.repeats + 1

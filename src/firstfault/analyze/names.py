@@ -14,6 +14,7 @@ from collections.abc import Iterable, Sequence
 from firstfault.analyze import paths
 from firstfault.analyze.collect import EMPTY, Collected
 from firstfault.analyze.logfile import Log
+from firstfault.analyze.who import named_in
 from firstfault.job import hostlist
 
 _SEPARATORS = re.compile(r"[._-]")
@@ -172,6 +173,18 @@ class Names:
         self._merge(pair for pair in pairs if not self._listed.issuperset(pair))
         for name in unused.difference(self._of_file.values()):
             self._spellings.pop(name, None)
+
+
+def reread_paths(logs: Sequence[Log], listed: Sequence[str]) -> None:
+    """A word in a host's name, as in rerank-3 or kernel-tune-0, says nothing of its file."""
+    hosts = {_short(name) for log in logs for name in _speakers(log)}.union(map(_short, listed))
+    misleading = [host for host in hosts if paths.fields(host) or paths.is_a_kernel_log(host)]
+    shapes = {r"\d+".join(map(re.escape, _DIGITS.split(host))) for host in misleading}
+    for log in logs if shapes else ():
+        path = re.sub("|".join(sorted(shapes, key=lambda x: (-len(x), x))), "host", log.path)
+        agents = {name: text for name, text in log.named.items() if name == "host"}
+        log.named = paths.fields(path) | agents
+        log.who, log.is_a_kernels = named_in(log.named), paths.is_a_kernel_log(path)
 
 
 def _are_counted(names: set[str]) -> bool:

@@ -5,7 +5,7 @@ about. Their word counts where no host has a fault of its own. It shows where th
 never that a machine is broken. Where it leaves a choice, it gives leads.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Sequence
 from itertools import product
 
@@ -46,17 +46,23 @@ def odd_versions(stories: Stories, faults: Sequence[Record]) -> list[Record]:
 
 
 def _launches(stories: Stories) -> Said | None:
-    """A host that went on to run its ranks was launched after all."""
+    """A host that went on to run was launched after all, and one that timed out was not evicted."""
     stepped = any(story.steps for story in stories.all.values())
-    records = []
+    records: list[Record] = []
+    leads: list[Record] = []
     for line in _of_kind(stories, "launch_failed", "ssh_failed", "evicted"):
         host = stories.peer(line) if line.kind == "ssh_failed" else line.who.host
         if not host or stories.layout.leaves_out(host):
             continue
-        ran = any(s.joined or s.steps or s.blocked for s in stories.on_host.get(host, ()))
-        if line.kind == "evicted" or not (ran or stepped):
-            records.append(_record(host, line))
-    return (records, []) if records else None
+        here = stories.on_host.get(host, ())
+        if line.kind == "evicted":
+            is_past = any(story.first(TIMED_OUT) for story in here)
+        else:
+            is_past = stepped or any(s.joined or s.steps or s.blocked for s in here)
+        is_unsure = "untried" in line.fields or stories.layout.may_leave_out(host)
+        if not is_past:
+            (leads if is_unsure else records).append(_record(host, line))
+    return (records, [] if records else leads) if records or leads else None
 
 
 def _reruns(stories: Stories, suspects: Sequence[Line]) -> Said | None:
@@ -103,11 +109,35 @@ def _ras(stories: Stories) -> Said | None:
     """A report may be from any time. After the first exits, it lists the victims too."""
     missing, behind = (_named_by_ras(stories, kind) for kind in ("ras_missing", "ras_behind"))
     unheard = [r for r in missing if not any(s.blocked for s in stories.on_host.get(r.host, ()))]
+    if unheard and (sides := _sides_of_a_cut(stories)) is not None:
+        return ([], sides) if sides else None
     if len(unheard) == 1 and not (stories.ran_out or _may_have_left(stories, unheard[0])):
         return unheard, []
     # The counts of a job that is running differ too.
     leads = unheard or behind
     return ([], leads) if 0 < len(leads) < max(2, len(stories.hosts)) else None
+
+
+def _sides_of_a_cut(stories: Stories) -> list[Record] | None:
+    """A host that is cut off misses all the others. None unless a report misses half the hosts.
+
+    The leads are then the hosts that did answer, and the rest too if they are no more.
+    """
+    reports: dict[tuple[str, str], dict[str, Line]] = defaultdict(dict)
+    processes: Counter[object] = Counter()
+    for line in _of_kind(stories, "ras_missing"):
+        report, host = (line.log.path, line.who.host), stories.peer(line) or bare(line.text("peer"))
+        processes[report, host] += line.note.repeats
+        if processes[report, host] >= len(stories.layout.ranks_on(host)):  # none there answered
+            reports[report][host] = line
+    for missed in reports.values():
+        if 2 * len(missed) >= len(stories.hosts) > 1:
+            if not stories.hosts.issuperset(missed):
+                return []  # nothing shows which hosts answered
+            answered, line = stories.hosts - missed.keys(), next(iter(missed.values()))
+            hosts = answered if len(answered) < len(missed) else stories.hosts
+            return [_record(host, missed.get(host, line)) for host in sorted(hosts)]
+    return None
 
 
 def _may_have_left(stories: Stories, record: Record) -> bool:
@@ -122,7 +152,7 @@ def _named_by_ras(stories: Stories, kind: str) -> list[Record]:
     """An address that no log ties to a host stands for that host."""
     lines = _of_kind(stories, kind)
     named = {stories.peer(line) or bare(line.text("peer")): line for line in lines}
-    return [_record(host, line) for host, line in named.items()]
+    return [_record(host, line) for host, line in named.items() if not stories.is_shared(host)]
 
 
 def _of_kind(stories: Stories, *kinds: str) -> list[Line]:

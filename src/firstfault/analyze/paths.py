@@ -36,6 +36,12 @@ def without_random_folders(path: str) -> str:
     return _RANDOM.sub("run", path)
 
 
+def without_host(path: str, host: str) -> str:
+    for name in (host, host.partition(".")[0]) if host else ():
+        path = path.replace(name, "*")
+    return path
+
+
 def is_unread(path: str) -> bool:
     return _UNREAD.search(path) is not None
 

@@ -115,6 +115,22 @@ def weigh(stories: Stories, logs: Sequence[Log]) -> list[Record]:
     return records
 
 
+def placed(
+    stories: Stories, records: Sequence[Record], rows: Sequence[Line]
+) -> tuple[list[Record], list[Record]]:
+    """The records of this job's last start, and those that may be of another job or start."""
+    span = _job_span(stories) if rows else None
+    timely = (x for x in rows if span is None or x.stamp is None or span.holds(x.stamp))
+    ours, unplaced = [], [Record(line.who.host, line, "doubtful") for line in timely]
+    for record in records:
+        is_unplaced = stories.layout.may_leave_out(record.host) or record.line in stories.maybe_past
+        if not is_unplaced or record.line.kind == "storage_lost":
+            ours.append(record)
+        elif record.line.role == "hardware" and record.grade != "shifted" and not record.ended:
+            unplaced.append(record)
+    return ours, unplaced
+
+
 def _across_a_boot(stories: Stories, record: Record, boots: Boots) -> list[Record]:
     """A host may reboot because of this failure. But no rank that told of it lived through that."""
     line = record.line
@@ -131,7 +147,8 @@ def _across_a_boot(stories: Stories, record: Record, boots: Boots) -> list[Recor
 
 def _lasted(stories: Stories, lost: Line, lines: Sequence[Line]) -> bool:
     """Whether a file system was away when the job stalled. Steps need not touch it."""
-    backs = (x for x in lines if x.kind == "storage_back" and x.log is lost.log)
+    of_its_server = (x for x in lines if x.text("server") == lost.text("server"))
+    backs = (x for x in of_its_server if x.kind == "storage_back" and x.log is lost.log)
     back = max(backs, key=lambda line: line.note.last, default=None)
     if back is None or back.note.last < lost.note.last:
         return _is_recent(lost, lost.stamp, 0.0)

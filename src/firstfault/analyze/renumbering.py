@@ -12,7 +12,7 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING
 
 from firstfault.analyze import layout, lives
-from firstfault.evidence.logs.stamps import CLOCK_SLACK_S, Stamp
+from firstfault.evidence.logs.stamps import CLOCK_SLACK_S, Stamp, middle
 
 if TYPE_CHECKING:
     from firstfault.analyze.identities import Line
@@ -43,7 +43,10 @@ def former(
             claims[rank].add(host)
         signs = ran_again, _at_the_last_step(last, ran_again), set(listed), ended
         stamps = {x.who.host: x.stamp for x in sorted(last, key=lambda x: x.note.last) if x.stamp}
-        ousted = ousted.union(*(by - {_holder(by, signs, stamps)} for by in claims.values()))
+        ends = [stamp for host, stamp in stamps.items() if host in ended]
+        ended_at = middle(ends) if ends else None
+        for by in claims.values():
+            ousted |= by - {_there_at(ended_at, by, stamps) or _holder(by, signs, stamps)}
         current = {(host, rank) for rank, by in claims.items() for host in by - ousted}
     seats = set(seated.values()) - current
     stayed = {host for host, _ in current} | ran_again | (ended - {host for host, _ in seats})
@@ -63,6 +66,14 @@ def _at_the_last_step(last: Sequence[Line], ran_again: set[str]) -> set[str]:
     steps = {(x.who.host, x.number("step")) for x in last if x.kind == "progress"}
     reached = {step for host, step in steps if host in ran_again}
     return {host for host, step in steps if step in reached}
+
+
+def _there_at(end: Stamp | None, claimants: set[str], stamps: Mapping[str, Stamp]) -> str:
+    """The one whose last date is that of the job's end, if all the others' are well before it."""
+    if end is None or not claimants <= stamps.keys():
+        return ""
+    left = [host for host in claimants if end.since(stamps[host]) <= CLOCK_SLACK_S]
+    return left[0] if len(left) == 1 and stamps[left[0]].since(end) <= CLOCK_SLACK_S else ""
 
 
 def _holder(claimants: set[str], signs: Iterable[set[str]], stamps: Mapping[str, Stamp]) -> str:

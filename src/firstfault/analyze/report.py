@@ -8,7 +8,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from firstfault.analyze import doubts, evidence, jobfile, outright, runs
+from firstfault.analyze import doubts, evidence, jobfile, listings, names, outright, runs, zones
 from firstfault.analyze.collect import JOB_FILE, Collected, Skipped, collect
 from firstfault.analyze.identities import Identities
 from firstfault.analyze.layout import UNNAMED
@@ -70,10 +70,13 @@ def analyze(*sources: Path, job_file: Path | None = None, patterns: Sequence[str
         reasons = [f"{each.path}: {each.why}" for each in collected.skipped[:MAX_REASONS_SHOWN]]
         where = ", ".join(map(str, sources[:MAX_REASONS_SHOWN]))
         raise NoEvidence("; ".join([f"{where} holds no log or dump that can be read", *reasons]))
+    names.reread_paths(collected.logs, described.hosts if described else ())
+    zones.restamp(collected.logs)
     suspects = outright.rerun_suspects(collected.logs)
     runs.keep_one_run(collected)
+    unplaced = listings.sift(collected, described)
     identities = Identities(collected, described)
-    found = evidence.assemble(collected, identities, suspects)
+    found = evidence.assemble(collected, identities, suspects, unplaced)
     bundle = found.bundle
     verdict, rejections = _judge(bundle)
     verdict = doubts.weakened(_reworded(verdict, bundle), found, identities)
@@ -97,10 +100,12 @@ def _judge(bundle: Bundle) -> tuple[Verdict, list[str]]:
     """The verdict, and a note for each claim that the verifier kept out of it."""
     case = rules.examine(bundle)
     earlier_leads = len(case.leads)
-    if (verdict := rules.conclude(case)) is None:
-        case.drafts.clear()
-        case.take(postmortem.no_root(case))
-        verdict = rules.conclude(case)
+    verdict = rules.conclude(case)
+    for weaker in (postmortem.unproven_record, postmortem.no_root):
+        if verdict is None:
+            case.drafts.clear()
+            case.take(weaker(case))
+            verdict = rules.conclude(case)
     if verdict is None:
         raise RuntimeError("the rules gave no verdict on final evidence")
     rejected = case.leads[earlier_leads:]
@@ -150,8 +155,8 @@ def _only_what_is_known(verdict: Verdict, job_ranks: int) -> Verdict:
     def text(sentence: str) -> str:
         return _BLOCK.sub("", _ON_UNNAMED.sub("", sentence))
 
-    def hosts(names: Iterable[str]) -> tuple[str, ...]:
-        return tuple(dict.fromkeys(text(name) for name in names if not name.startswith(UNNAMED)))
+    def hosts(given: Iterable[str]) -> tuple[str, ...]:
+        return tuple(dict.fromkeys(text(name) for name in given if not name.startswith(UNNAMED)))
 
     def link(each: Link) -> Link:
         return replace(

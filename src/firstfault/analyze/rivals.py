@@ -69,6 +69,21 @@ def may_follow_a_quiet_host(stories: Stories, faults: Sequence[Record]) -> bool:
     return 0 < 2 * len(quiet) <= len(stories.wordless.union(stories.job_logs))
 
 
+def killed_beside(
+    stories: Stories, faults: Sequence[Record], weighed: Sequence[Record]
+) -> list[Record]:
+    """The kills that these faults on a peer's memory may have followed, though reported later.
+
+    Their hosts did not time out with the rest.
+    """
+    timed_out = {who.host for who, story in stories.all.items() if story.first(TIMED_OUT)}
+    if not (faults and timed_out and all(map(_may_follow, faults))):
+        return []
+    known = timed_out.union(record.host for record in faults)
+    kills = (r for r in weighed if r.line.kind == "killed" and r.host not in known)
+    return [record for record in kills if not stories.follows_a_wait(record.line)]
+
+
 def _may_be_a_loss(error: Line) -> bool:
     """Of a peer, in any library and its own words. A bad value or a missing file is none."""
     return lateness.may_come_of_a_peer(error) and not _OF_A_CHECK.search(error.note.text)

@@ -10,6 +10,7 @@ from firstfault.analyze import paths
 from firstfault.analyze.collect import Collected, Skipped
 from firstfault.analyze.dumps import Dump
 from firstfault.analyze.logfile import Log
+from firstfault.analyze.names import Names
 from firstfault.evidence.logs.stamps import CLOCK_SLACK_S, Stamp
 
 # PyTorch's default time-out. The ranks of one run all block much sooner after the first does.
@@ -17,6 +18,7 @@ RUNS_APART_S = 600
 ZONES_APART_S = 15 * 3600  # the most that two programs' stamps for one moment differ by
 
 _LAUNCH = re.compile(r"_[a-z\d_]{8}/attempt_\d")
+_PREVIOUS = re.compile(r"(?<![a-z])prev(?:ious)?(?![a-z])")
 _EARLIER = "it is of an earlier run"
 _UNDATED = "several jobs' folders lie together, and no date shows whether it is the last's"
 
@@ -26,6 +28,7 @@ def keep_one_run(collected: Collected) -> None:
     _keep_latest_launches(collected)
     _keep_one_attempt(collected)
     _keep_latest_generations(collected)
+    _keep_latest_containers(collected)
     _keep_logs_of_one_time(collected)
     _keep_dumps_of_one_time(collected)
 
@@ -105,12 +108,34 @@ def _keep_latest_job(collected: Collected) -> None:
 
 
 def _keep_latest_generations(collected: Collected) -> None:
-    """A replica restarts by itself, so each rank has a latest generation of its own."""
-    latest: dict[str | None, int] = {}
-    for log in collected.logs:
-        rank = log.named.get("rank")
-        latest[rank] = max(latest.get(rank, 0), int(log.named.get("generation", 0)))
+    """A replica restarts by itself, so each rank has a latest generation of its own.
+
+    But a rank that a later job lacks has one too. It got no further than the logs of that
+    generation which were replaced, and not to where the newest did.
+    """
+    logs = [(x, int(x.named["generation"])) for x in collected.logs if "generation" in x.named]
+    latest: dict[str | None, int] = defaultdict(int)
+    for log, generation in logs:
+        latest[log.named.get("rank")] = max(latest[log.named.get("rank")], generation)
+    newest = max(latest.values(), default=0)
+    last_step = max((_step(log) for log, generation in logs if generation == newest), default=0)
+    ended_at: dict[int, int] = defaultdict(int)  # the step, by generation
+    for log, generation in logs:
+        if generation < latest[log.named.get("rank")]:
+            ended_at[generation] = max(ended_at[generation], _step(log))
     _keep(collected, "generation", lambda log: latest[log.named.get("rank")])
+    left_over = {
+        log.path
+        for log, generation in logs
+        if generation == latest[log.named.get("rank")] < newest
+        if 0 < _step(log) <= ended_at[generation] + 1 and abs(_step(log) - last_step) > 1
+    }
+    _leave_out(collected, left_over if last_step else set())
+
+
+def _step(log: Log) -> int:
+    steps = (x.reading.fields.get("step") for x in log.notes if x.reading.kind == "progress")
+    return max((step for step in steps if isinstance(step, int)), default=0)
 
 
 def _keep(collected: Collected, name: str, wanted: Callable[[Log], int]) -> None:
@@ -121,6 +146,66 @@ def _keep(collected: Collected, name: str, wanted: Callable[[Log], int]) -> None
             collected.logs.append(log)
         else:
             collected.skipped.append(Skipped(log.path, f"{name} {wanted(log)} is read"))
+
+
+def _keep_latest_containers(collected: Collected) -> None:
+    """Leaves out a host's log if it has one of a later launch, and the job has trained since.
+
+    Both are by one clock, so any gap will do. A host that was restarted after the last step keeps
+    both, since the earlier one tells why.
+    """
+    whole = [log for log in collected.logs if _has(log, "launched", "launcher_summary", "started")]
+    if not whole:
+        return
+    names, by_host = Names(collected), defaultdict(list)
+    for log in collected.logs:
+        if (host := names.of_file(log.path)) and not log.is_a_kernels:
+            by_host[host, log.who].append(log)
+    pairs = [
+        (old, new)
+        for old in whole
+        for new in by_host.get((names.of_file(old.path), old.who), ())
+        if _is_replaced(old, new, names.of_file(old.path))
+    ]
+    trained = [(old, new) for old, new in pairs if _has(new, "progress")]
+    replaced = {old.path for old, _ in trained}
+    last = next((pair for pair in trained if pair[1].path not in replaced), None)
+    earlier = {old.path for old, _ in pairs if last and not _ran_with(old, *last)}
+    if not any(_has(log, "progress") for log in collected.logs):
+        restarted = {names.of_file(old.path) for old, _ in pairs}
+        if restarted >= {host for host, _ in by_host}:
+            earlier = {old.path for old, _ in pairs}
+    _leave_out(collected, earlier)
+
+
+def _has(log: Log, *kinds: str) -> bool:
+    return any(note.reading.kind in kinds for note in log.notes)
+
+
+def _is_replaced(old: Log, new: Log, host: str) -> bool:
+    """Both are one host's. A process that starts late, in a file of its own, replaces no other."""
+    if old is new:
+        return False
+    was, now = (_PREVIOUS.search(paths.without_host(x.path, host).lower()) for x in (old, new))
+    if was and not now:
+        return True
+    if not (old.ended and new.began and new.began.since(old.ended) > 0):
+        return False
+    if _has(old, "launcher_summary"):
+        return _has(new, "launched", "started", "progress") and _ended_s(old, new.began) < 0
+    return _has(old, "launched") and _has(new, "launched")
+
+
+def _ran_with(log: Log, before: Log, trained: Log) -> bool:
+    """Whether a log is of the start that `trained` is of, and not of the one `before` it."""
+    if log.began and before.ended and _has(log, "launched") and log.began.since(before.ended) > 0:
+        return True
+    return bool(log.ended and trained.began and log.ended.since(trained.began) > CLOCK_SLACK_S)
+
+
+def _leave_out(collected: Collected, earlier: set[str]) -> None:
+    collected.logs = [log for log in collected.logs if log.path not in earlier]
+    collected.skipped += (Skipped(path, _EARLIER) for path in sorted(earlier))
 
 
 def _keep_logs_of_one_time(collected: Collected) -> None:
@@ -155,8 +240,7 @@ def _keep_logs_of_one_time(collected: Collected) -> None:
         if (ended_s + ZONES_APART_S < newest_s and not _is_apart(log, newest))
         or any(ended_s + CLOCK_SLACK_S < latest_s.get(voice, -inf) for voice in _voices(log))
     }
-    collected.logs = [log for log in collected.logs if log.path not in earlier]
-    collected.skipped += (Skipped(path, _EARLIER) for path in sorted(earlier))
+    _leave_out(collected, earlier)
 
 
 def _last_step(log: Log) -> Stamp | None:

@@ -5,6 +5,7 @@ its last steps, says whether it failed by itself or was a victim. Whatever a sch
 stop comes before is teardown.
 """
 
+import re
 import statistics
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Sequence
@@ -37,6 +38,7 @@ _STATEMENTS = frozenset(
 _OF_THE_LAUNCHER = frozenset(("cancelled", "launcher_summary", "node_slow", "unkillable_task"))
 _FAILING_EXITS = frozenset(("worker_exit", "abort"))  # a victim's, or the sequel to an own error
 _OF_GIVING_UP = frozenset(("own_watchdog", "word_of_a_wait"))
+_LOOPBACK = re.compile(r"localhost|127\.|::1$")
 _KERNELS = ("process", "xid", "pci")  # fields that a process does not print of its own crash
 
 
@@ -143,9 +145,14 @@ class Stories:
         self.clocks = Clocks(filter(None, (story.progress for story in self.all.values())))
         errors = [x for x in identities.lines if x.role != "benign" or x.kind in _OF_THE_HOST]
         errors = [line for line in errors if not _lists_itself(line)]
+        past = lives.outlived(identities.lines, self.layout)
+        # With no step since, a broken device may be why each later start failed too.
+        has_stepped = any(story.steps for story in self.all.values())
+        self.maybe_past = set() if has_stepped else set(filter(_is_record, past))
         self._outlived = self.clocks.outlived(
             [x for x in errors if not (_is_record(x) and x.stamp)]
-        ) | lives.outlived([x for x in identities.lines if not _is_record(x)], self.layout)
+        )
+        self._outlived |= past - self.maybe_past
         self._outlived.update(x for x in errors if x.who.host in identities.left_behind)
         self.was_restarted = any(log.earlier_runs_end for log in logs) or any(
             x in self._outlived or lives.is_stepped_past(x) or lives.came_again(x)
@@ -164,7 +171,7 @@ class Stories:
         self._restore_last_words()
         self._adopt_unsigned()
         self._note_logs(logs, identities.lines)
-        blank = (log.path for log in logs if not (log.notes or paths.is_a_kernel_log(log.path)))
+        blank = (log.path for log in logs if not (log.notes or log.is_a_kernels))
         # Hosts of the job that have a log, with no line in any that is recognized.
         self.wordless = {self._names.of_file(path) for path in blank} - self.job_logs.keys()
         self.wordless &= self.layout.by_host.keys()
@@ -256,6 +263,10 @@ class Stories:
             # EC2 names a host after its address.
             return self._names.within(name) or self._names.exactly(f"ip-{name.replace('.', '-')}")
         return min(hosts) if len(hosts) == 1 else ""
+
+    def is_shared(self, address: str) -> bool:
+        """Whether several hosts have it, so that it leads each of them somewhere else."""
+        return len(self._by_address.get(address, ())) > 1 or bool(_LOOPBACK.match(address))
 
     def _story(self, who: Who) -> Story:
         return self.all.get(who) or self.all.setdefault(who, Story(who))
@@ -421,7 +432,7 @@ class Stories:
         kernels = {  # a journal may hold the job's output too
             log.path
             for log, has_ranks in zip(logs, of_ranks, strict=True)
-            if not has_ranks and paths.is_a_kernel_log(log.path)
+            if not has_ranks and log.is_a_kernels
         }
         last = None
         for line in lines:
@@ -498,7 +509,7 @@ def _told_of_giving_up(lines: Sequence[Line]) -> list[Line]:
     """A line such as "step 7 timed out" is read as a step. Words that most steps have are not."""
     steps = [line for line in lines if line.kind == "progress"]
     odd = [line for line in steps if giving_up.is_in_line(line.note.text)]
-    told = [x for x in lines if x.kind in _OF_GIVING_UP and not paths.is_a_kernel_log(x.log.path)]
+    told = [x for x in lines if x.kind in _OF_GIVING_UP and not x.log.is_a_kernels]
     return told + odd if len(odd) <= max(2, len(steps) // 2) else told
 
 

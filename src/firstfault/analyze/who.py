@@ -112,6 +112,7 @@ class Labels:
                 break
             texts, at = found.groupdict(), found.end()
             label = of_joined_file(texts["path"]) if texts.get("path") else named_in(texts)
-            if not label.host or paths.could_be_a_host(label.host):
+            is_a_collectors = found[0].startswith(("[pod/", "[host/"))  # so it may be any word
+            if not label.host or is_a_collectors or paths.could_be_a_host(label.host):
                 who = who.over(label)
         return who

@@ -5,35 +5,95 @@ Each line stays one line, so the numbers that a verdict cites are the file's own
 
 import csv
 import re
+import tempfile
 import tomllib
 from collections.abc import Iterator, Mapping
 from datetime import UTC, datetime
 from importlib.resources import files
-from itertools import chain
+from itertools import chain, islice
+from operator import itemgetter
 
 import msgspec
+
+from firstfault.evidence.logs import stamps
+from firstfault.evidence.logs.stamps import Stamp
+
+ORDER_WITHIN_ROWS = 20_000
+MIN_STEPS_BACK, ENOUGH_STEPS_BACK = 2, 50  # one may be a clock's, or another host's
+LINES_PER_PIECE = 1000
 
 _DATA = tomllib.loads((files("firstfault.analyze") / "wrappers.toml").read_text("utf-8"))
 _HEADINGS = [re.compile(each, re.ASCII) for each in _DATA["headings"]]
 _RULE = re.compile(_DATA["rule"])
 _UNDER_A_RULE = re.compile(_DATA["under_a_rule"], re.ASCII)
 _HEADER = re.compile(_DATA["header"])
+_STAMPED = re.compile(_DATA["stamped"], re.ASCII)
+_EPOCH = re.compile(r"\d{10,19}(?:\.\d{1,9})?", re.ASCII)
+_YEAR_AFTER_THE_DAY = re.compile(r", \d{4},? (?:@ )?")
 _decode_row = msgspec.json.Decoder(dict[str, object]).decode
 
 
-def unwrapped(lines: Iterator[str]) -> Iterator[str]:
+_Row = tuple[str, str]  # a line, and its time as the collector wrote it
+
+
+def unwrapped(lines: Iterator[str]) -> tuple[Iterator[str], bool]:
+    """The lines, oldest first, and whether the file has them the other way round."""
     if (first := next(lines, None)) is None:
-        return lines
+        return lines, False
     lines = chain((first,), lines)
     if first.startswith("{"):
-        return map(_from_json, lines)
+        return _oldest_first(map(_from_json, lines))
     if (header := _HEADER.fullmatch(first)) and _holds_messages(header):
-        return _from_csv(lines, header["between"])
+        return _oldest_first(_from_csv(lines, header["between"]))
+    if _STAMPED.match(first):
+        return _oldest_first((x, x if _STAMPED.match(x) else "") for x in lines)
     if _RULE.fullmatch(first):
-        return _ruled_sections(lines)
+        return _ruled_sections(lines), False
     if heading := next((each for each in _HEADINGS if each.fullmatch(first)), None):
-        return (_section(found) if (found := heading.fullmatch(x)) else x for x in lines)
-    return lines
+        return (_section(found) if (found := heading.fullmatch(x)) else x for x in lines), False
+    return lines, False
+
+
+def has_rows(head: bytes) -> bool:
+    """Whether a file begins with a log's line as a row of JSON, or with several rows."""
+    first, _, rest = head.decode("utf-8-sig", "replace").partition("\n")
+    try:
+        return bool(_first(_decode_row(first), _DATA["message"])) or rest.startswith("{")
+    except (msgspec.DecodeError, RecursionError):
+        return False
+
+
+def _oldest_first(rows: Iterator[_Row]) -> tuple[Iterator[str], bool]:
+    """Log services put the latest row first. Rows that are sorted by time never go both ways."""
+    head: list[_Row] = []
+    before, back = None, 0
+    for row in islice(rows, ORDER_WITHIN_ROWS):
+        head.append(row)
+        if (now := _time(row[1])) is None:
+            continue
+        apart_s, before = now.since(before) if before else 0.0, now
+        back = 0 if apart_s > 0 else back + (apart_s < 0)
+        if apart_s > 0 or back == ENOUGH_STEPS_BACK:
+            break
+    lines = map(itemgetter(0), chain(head, rows))
+    return (_backwards(lines), True) if back >= MIN_STEPS_BACK else (lines, False)
+
+
+def _time(written: str) -> Stamp | None:
+    if _EPOCH.fullmatch(written):  # in seconds, or any thousandth of them
+        return Stamp(float(f"{written[:10]}.{written[10:].replace('.', '')}") % stamps.YEAR_S)
+    return stamps.wall(_YEAR_AFTER_THE_DAY.sub(" ", written, count=1))
+
+
+def _backwards(lines: Iterator[str]) -> Iterator[str]:
+    """By way of a temporary file, since the lines need not fit in memory."""
+    with tempfile.TemporaryFile() as spool:
+        pieces = []
+        while piece := list(islice(lines, LINES_PER_PIECE)):
+            pieces.append((spool.tell(), spool.write(msgspec.msgpack.encode(piece))))
+        for start, size in reversed(pieces):
+            spool.seek(start)
+            yield from reversed(msgspec.msgpack.decode(spool.read(size)))
 
 
 def _section(heading: re.Match[str]) -> str:
@@ -53,23 +113,25 @@ def _ruled_sections(lines: Iterator[str]) -> Iterator[str]:
     yield held
 
 
-def _from_json(line: str) -> str:
+def _from_json(line: str) -> _Row:
     try:
-        return _from_row(_decode_row(line)) or line
+        message, time = _from_row(_decode_row(line))
     except (msgspec.DecodeError, RecursionError):
-        return line
+        return line, ""
+    return message or line, time
 
 
 def _holds_messages(header: re.Match[str]) -> bool:
     return not set(_cells(header[0].lower(), header["between"])).isdisjoint(_DATA["message"])
 
 
-def _from_csv(lines: Iterator[str], between: str) -> Iterator[str]:
+def _from_csv(lines: Iterator[str], between: str) -> Iterator[_Row]:
     names = _cells(next(lines).lower(), between)
-    yield ""
+    yield "", ""
     for line in lines:
         cells = _cells(line, between)
-        yield _from_row(dict(zip(names, cells, strict=True))) if len(cells) == len(names) else line
+        is_whole = len(cells) == len(names)
+        yield _from_row(dict(zip(names, cells, strict=True))) if is_whole else (line, "")
 
 
 def _cells(line: str, between: str) -> list[str]:
@@ -79,15 +141,14 @@ def _cells(line: str, between: str) -> list[str]:
         return []
 
 
-def _from_row(row: Mapping[str, object]) -> str:
+def _from_row(row: Mapping[str, object]) -> _Row:
     """The message, after its host and its time if the row gives them."""
     message, host, time = (_first(row, _DATA[key]) for key in ("message", "host", "time"))
-    if not message:
-        return ""
     if time.isdecimal() and len(time) == 16:  # the journal's, in microseconds
         time = datetime.fromtimestamp(int(time) / 1e6, UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
     stamp = f"{time} " if time[:1].isdigit() and time.endswith("Z") else ""
-    return f"{stamp}[host/{host}] {message}" if host else stamp + message
+    line = f"{stamp}[host/{host}] {message}" if host else stamp + message
+    return line if message else "", time
 
 
 def _first(row: Mapping[str, object], paths: list[str]) -> str:
@@ -95,6 +156,6 @@ def _first(row: Mapping[str, object], paths: list[str]) -> str:
         value: object = row
         for key in path.split("."):
             value = value.get(key) if isinstance(value, dict) else None
-        if isinstance(value, str):
-            return value
+        if isinstance(value, str) or (isinstance(value, int | float) and path in _DATA["time"]):
+            return str(value)
     return ""

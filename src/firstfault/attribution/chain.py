@@ -232,20 +232,26 @@ def cleared(case: Case) -> tuple[Cleared, ...]:
         suspects.append((host, "most_named", f"its peers name it most often ({count:,})"))
     candidates = {host for draft in case.drafts for host in draft.hosts}
     return tuple(
-        Cleared(host, suspected_as, f"{why}, but {_alibi(case, host)}")
+        Cleared(host, suspected_as, f"{why}, but {alibi}")
         for host, suspected_as, why in suspects
-        if host not in candidates
+        if host not in candidates and (alibi := _alibi(case, host))
     )
 
 
 def _alibi(case: Case, host: str) -> str:
+    """Empty unless the host is seen to have waited, and has no fault of its own."""
     facts = case.facts
     if host in facts.faulted:
-        return "that is not shown to be the host's own doing"
-    for position in facts.positions_on(host):
+        return ""
+    waiting = [position for position in facts.positions_on(host) if position.pending]
+    for position in waiting:
         node = case.graph.node_of[position.rank]
         if node is not None:
             one = len(node.blockers) == 1
             whom = f"for {facts.host(node.blockers[0])}" if one else "for its peers"
-            return f"its rank {position.rank} was only waiting in {name_op(node.op)} {whom}"
-    return "it has no fault on record, and no waiting is shown to end there"
+            if not node.blockers or any(facts.host(rank) != host for rank in node.blockers):
+                return f"its rank {position.rank} was only waiting in {name_op(node.op)} {whom}"
+    for position in waiting:  # a verdict may come before any wait has lasted
+        if case.graph.node_of[position.rank] is None:
+            return f"its rank {position.rank} was only waiting in {name_op(position.pending[0])}"
+    return ""

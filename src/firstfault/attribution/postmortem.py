@@ -200,13 +200,15 @@ def lost_peer(case: Case) -> Results:
     gaps = [e for e in _gaps(case).values() if e.host == hosts[0] and e.kind == "unread"]
     if gaps:  # it may have given up on another, and said so
         return
+    awaited = sorted(case.graph.blocking.intersection(case.facts.ranks_on(hosts[0])))
+    stopped = {each.rank for each in case.facts.positions_on(hosts[0]) if each.pending}
     yield from _draft_unless_it_gave_up(
         case,
         Draft(
             rule="lost_peer",
             summary=f"its peers lost {hosts[0]}, which logged no trouble of its own",
             hosts=hosts,
-            ranks=tuple(sorted(case.graph.blocking.intersection(case.facts.ranks_on(hosts[0])))),
+            ranks=tuple(rank for rank in awaited if rank not in stopped),
             proof=Proof("unseen_stall", events=tuple(event.id for event in losses[:3])),
             links=[Link("record", event.host, event.text, (event.id,)) for event in losses[:3]],
             ends=case.facts.ranks_on(hosts[0]),

@@ -1,0 +1,56 @@
+"""Wrong answers that are still given. The README's known issues describe each."""
+
+import pytest
+
+from firstfault.analyze.report import analyze
+from tests.analyze.collected import HOSTS, torchrun, xid
+from tests.analyze.outright import KINDS, Job
+from tests.analyze.test_dumps import SHAPE, call, named
+from tests.analyze.test_innocents import BROKEN, SOUND, judged, logs, lost_a_peer
+from tests.analyze.traces import Run
+from tests.analyze.wrapped import dies
+
+
+def is_open(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@is_open("nothing shows a kernel log's zone")
+def test_an_old_record_that_the_kernel_logs_zone_moves_to_the_stall(tmp_path):
+    """The ranks log in UTC, and `dmesg -T` was run five hours east of it."""
+    assert judged(tmp_path, logs({}) | {f"{SOUND}/dmesg": [xid()]})[0] != "attributed"
+
+
+@is_open("a dead host leaves the very same log")
+def test_a_log_that_was_cut_at_the_last_step(tmp_path):
+    assert judged(tmp_path, logs({1: []}))[0] != "attributed"
+
+
+@is_open("a rank with a bug leaves the very same log")
+def test_a_waiter_that_raises_with_no_word_of_its_wait_and_dates_no_step(tmp_path):
+    files = logs({1: dies("RuntimeError: cannot go on", 1)}, lost_a_peer, stepping=[0])
+    assert judged(tmp_path, files)[0] != "attributed"
+
+
+@is_open("a sound host leaves the very same log")
+def test_a_second_faulty_host_that_only_waited(tmp_path):
+    """The second host's GPU has hung too, with no record."""
+    assert set(judged(tmp_path, logs({2: dies("KeyError: 1")}))[1]) == {HOSTS[1], BROKEN}
+
+
+@is_open("both ends' dumps show the transfer begun, and no more")
+def test_a_gpu_that_dies_in_a_send_is_told_from_the_other_end(tmp_path):
+    Run(SHAPE, dead={4: call(SHAPE, 4, "pp")}).write(tmp_path)
+    assert named(tmp_path) == ("attributed", {4})
+
+
+@is_open("one report does not show which version is the odd one")
+def test_an_odd_version_that_only_another_host_reports(tmp_path):
+    KINDS["one_host_has_another_nccl"](job := Job(0))
+    assert job.one in analyze(job.write(tmp_path)).verdict.hosts
+
+
+@is_open("a kill ten minutes after the last step may be a monitor's, so both are candidates")
+def test_a_gpu_that_faults_on_the_memory_of_a_peer_whose_kill_is_reported_late(tmp_path):
+    faulted = dies("RuntimeError: CUDA error: an illegal memory access was encountered", 1)
+    assert judged(tmp_path, logs({1: faulted, 2: torchrun(2, 0, -9)}))[1] == (BROKEN,)
