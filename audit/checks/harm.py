@@ -53,23 +53,28 @@ def aside(record: Record) -> Iterator[str]:
     """Only a broken host is struck or set aside, and one that was merely silent comes back."""
     strikes: collections.Counter[str] = collections.Counter()
     absent: set[str] = set()
-    returned: set[str] = set()  # after an absence or an origin, so that the next is their second
+    returned: set[str] = set()
+    tried: set[str] = set()  # that passed a diagnosis after an origin, so the next is their second
     named: set[str] = set()  # as the one origin of an incident
     barred: set[str] = set()  # for more than an absence, so that only a release brings them back
     for entry in record.entries:
         if any(closing["clears"] for closing in entry.closings):
             barred.clear()  # any of those reasons may have gone
+            named.clear()
+            tried.clear()
         barred.update(host for host, why in entry.aside if why["standing"] != "absent")
         if entry.record["type"] == "Release":
             absent -= barred.intersection(entry.record["hosts"])
             barred.difference_update(entry.record["hosts"])
             named.difference_update(entry.record["hosts"])
+            tried.difference_update(entry.record["hosts"])
         if entry.record["type"] == "Return":
             absent -= set(entry.record["hosts"])
             returned.update(entry.record["hosts"])
         ended = entry.record["conclusions"] if entry.record["type"] == "Diagnosed" else {}
         passed = {host for host, found in ended.items() if found["outcome"] == "passed"}
-        returned |= passed & (absent | named)
+        returned |= passed & absent
+        tried |= passed & named
         absent -= passed
         if entry.record["type"] == "Diagnosed" and entry.record["aside"]:
             yield f"slot {entry.slot} fails {sorted(entry.record['aside'])}, whose CPUs are sound"
@@ -91,12 +96,12 @@ def aside(record: Record) -> Iterator[str]:
                 too_few = strikes[host] + 1 < record.job["policy"]["max_strikes"]
                 if why["standing"] == "absent":
                     absent.add(host)
-                elif host in silent - returned:
+                elif host in silent - returned - tried:
                     yield f"{host} is {why['standing']} for its first silence"
                 elif faults.get(host) == "rank killed" and too_few:
                     yield f"{host} is {why['standing']} after only {strikes[host]} earlier strikes"
             alone = {f["hosts"][0] for f in findings if len(f["hosts"]) == 1}
-            named |= alone & closing["aside"].keys()
+            named |= alone & closing["aside"].keys() if entry.plan else set()
     yield from (f"{host} was absent, and never returned" for host in sorted(absent))
 
 

@@ -2,8 +2,10 @@
 
 import collections
 from collections.abc import Collection, Iterator
+from math import inf
 
 from audit.checks.record import Entry, Record, recurring_ranks
+from audit.checks.timing import STALLS
 from audit.layout import replica_of, replicas_at
 
 
@@ -13,11 +15,14 @@ def _verdicts(record: Record, entry: Entry) -> list[dict]:
 
 
 def _resumed(record: Record, entry: Entry) -> set[str]:
-    """The roots of a plan's verdicts whose stalls the audit had ended before the plan."""
+    """The roots of a plan's verdicts whose stalls had ended, and whose old ranks train on."""
     rulings = filter(None, map(record.incidents.get, entry.plan["incidents"]))
     faults = [fault for ruling in rulings for fault in record.named_faults(ruling)]
-    lasting = {fault["target"] for fault in faults if not record.has_ended(fault, entry.at_s)}
-    return {fault["target"] for fault in faults} - lasting
+    over = [f for f in faults if f["what"] in STALLS and record.has_ended(f, entry.at_s)]
+    next_s = min((each.at_s for each in record.planned if each.slot > entry.slot), default=inf)
+    stepping = {note["host"] for note in record.of("step") if entry.at_s < note["at_s"] < next_s}
+    lasting = {fault["target"] for fault in faults if fault not in over}
+    return ({fault["target"] for fault in over} & stepping) - lasting
 
 
 def _dependents(record: Record, entry: Entry, resumed: Collection[str] = ()) -> set[int]:

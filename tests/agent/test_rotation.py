@@ -1,159 +1,99 @@
-"""A log that is rotated while nobody reads it is read whole, or the loss is told."""
+"""A log at its size limit is rotated, whoever else has come to use its name."""
 
-import asyncio
-import gzip
-import lzma
+import errno
 import os
-import shutil
-from itertools import count
+from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
-import uvloop
 
-from firstfault.agent.shell import follow
-from firstfault.agent.shell.follow import START, FileFollower
+from firstfault.agent.shell import waiter
 
-
-class Log:
-    """Each write is a second after the last."""
-
-    def __init__(self, folder):
-        self.path, self.lines, self._clock = folder / "kern.log", [], count(1_000_000)
-        self.write(0)
-
-    def write(self, lines):
-        new = [f"line {len(self.lines) + n}" for n in range(lines)]
-        self.lines += new
-        with self.path.open("a") as file:
-            file.writelines(f"{line}\n" for line in new)
-        self._date(self.path)
-
-    def old(self, number):
-        return self.path.with_name(f"kern.log.{number}")
-
-    def rotate(self, how):
-        for number in (3, 2, 1):
-            if self.old(number).exists():
-                self.old(number).rename(self.old(number + 1))
-        if how == "rename":
-            self.path.rename(self.old(1))
-        else:
-            self._date(shutil.copy(self.path, self.old(1)))
-        self.path.write_text("")
-        self._date(self.path)
-
-    def _date(self, path):
-        os.utime(path, (at := next(self._clock), at))
+LIMIT = 8
+CALLS = ["stat", "replace", "open"]  # after or before each of which a process may be paused
 
 
-def read_around(log, change, restarts=True):
-    """The lines that are read before and after the change, and how many losses are told."""
-    heard, losses = [], []
+@pytest.fixture
+def log(tmp_path, monkeypatch):
+    """`ulimit -f` would bind the test's own output too."""
+    write = os.write
 
-    def follower(cursor):
-        return FileFollower(
-            log.path, lambda lines, _: heard.extend(lines), cursor, on_loss=lambda: losses.append(1)
-        )
+    def limited(descriptor, data):
+        if ".log" not in os.readlink(f"/proc/self/fd/{descriptor}"):
+            return write(descriptor, data)
+        if (room := LIMIT - os.fstat(descriptor).st_size) <= 0:
+            raise OSError(errno.EFBIG, "File too large")
+        return write(descriptor, data[:room])
 
-    async def scenario():
-        (reader := follower(START)).drain()
-        change()
-        if restarts:
-            reader.close()
-            reader = follower(reader.cursor)
-        reader.drain()
-        reader.close()
-        await asyncio.sleep(0)
-
-    uvloop.run(scenario())
-    return heard, len(losses)
+    monkeypatch.setattr(os, "write", limited)
+    return tmp_path / "rank-0-g0.log"
 
 
-@pytest.mark.parametrize("restarts", [True, False])
-@pytest.mark.parametrize("before", [0, 10])
-@pytest.mark.parametrize("times", [1, 3])
-@pytest.mark.parametrize("last", [0, 3, 30])
-@pytest.mark.parametrize("how", ["rename", "copytruncate"])
-def test_each_line_is_read_once(tmp_path, how, last, times, before, restarts):
-    log = Log(tmp_path)
-    log.write(5)
-    log.rotate(how)  # before anybody followed it
-    log.write(before)
+@pytest.fixture
+def copier(log):
+    """Gives a function that has the new copier copy these bytes."""
+    with ExitStack() as opened:
 
-    def change():
-        for left in reversed(range(times)):
-            log.write(2)
-            log.rotate(how)
-            log.write(20 if left else last)
+        def make(**options):
+            reading, writing = os.pipe2(os.O_NONBLOCK)
+            file = os.open(log, os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+            made = waiter.Copier(reading, file, str(log), **options)
+            opened.callback(made.close)
+            opened.callback(os.close, writing)
+            return lambda data: (os.write(writing, data), made.copy())
 
-    assert read_around(log, change, restarts) == (log.lines[5:], 0)
+        yield make
 
 
-@pytest.mark.parametrize("restarts", [True, False])
-def test_a_file_that_is_written_anew_is_read_though_it_is_no_shorter(tmp_path, restarts):
-    (log := Log(tmp_path)).write(1)
-    heard, _ = read_around(log, lambda: log.path.write_text("a longer line\n"), restarts)
-    assert heard == ["line 0", "a longer line"]
+def pause_at(monkeypatch, name, meanwhile):
+    plain = getattr(os, name)
+
+    def paused(*arguments, **options):
+        monkeypatch.setattr(os, name, plain)
+        if name == "stat":
+            found = plain(*arguments, **options)
+            meanwhile()
+            return found
+        meanwhile()
+        return plain(*arguments, **options)
+
+    monkeypatch.setattr(os, name, paused)
 
 
-@pytest.mark.parametrize("restarts", [True, False])
-@pytest.mark.parametrize("name", ["4", "20270109"])
-@pytest.mark.parametrize("before", [0, 3])
-def test_an_old_file_that_is_unpacked_or_copied_is_not_read_as_new(
-    tmp_path, before, name, restarts
+def both(log):
+    return [path.exists() and path.read_bytes() for path in (Path(f"{log}.1"), log)]
+
+
+def test_the_last_two_files_are_kept(log, copier):
+    copier()(b"a" * LIMIT + b"b" * LIMIT + b"end")
+    assert both(log) == [b"b" * LIMIT, b"end"]
+    assert len(list(log.parent.iterdir())) == 2
+
+
+@pytest.mark.parametrize("call", CALLS)
+def test_a_paused_waiter_never_touches_the_log_of_a_later_rank(log, copier, monkeypatch, call):
+    def start_another():
+        waiter.retire_log(str(log))
+        copier()(b"n" * LIMIT + b"new")
+
+    (old := copier())(b"o" * LIMIT)
+    pause_at(monkeypatch, call, start_another)
+    old(b"old")
+    old(b"old")
+    assert both(log) == [b"n" * LIMIT, b"new"]
+
+
+@pytest.mark.parametrize("call", [None, *CALLS])
+def test_an_agent_that_copies_goes_on_where_its_stand_in_has_rotated(
+    log, copier, monkeypatch, call
 ):
-    (log := Log(tmp_path)).rotate("rename")
-    log.write(before)
-
-    def change():
-        log.old(name).write_text("of last month\n")
-        log.rotate("rename")
-        log.write(1)
-
-    assert read_around(log, change, restarts) == (log.lines, 0)
-
-
-@pytest.mark.parametrize("before", [0, 3])
-def test_a_file_that_was_moved_elsewhere_is_told_of(tmp_path, before):
-    (log := Log(tmp_path)).write(before)
-
-    def change():
-        log.write(1)
-        log.path.rename(tmp_path / "elsewhere")
-        log.write(1)
-
-    assert read_around(log, change)[1] == 1
-
-
-@pytest.mark.parametrize(("suffix", "packer"), [("gz", gzip), ("xz", lzma)])
-@pytest.mark.parametrize("gone", [1, 2])
-def test_a_file_that_was_compressed_unread_is_read_or_told_of(tmp_path, gone, suffix, packer):
-    (log := Log(tmp_path)).write(1)
-
-    def change():
-        for _ in range(2):
-            log.write(1)
-            log.rotate("rename")
-        log.write(1)
-        (packed := log.old(f"{gone}.{suffix}")).write_bytes(
-            packer.compress(log.old(gone).read_bytes())
-        )
-        shutil.copystat(log.old(gone), packed)
-        log.old(gone).unlink()
-
-    heard, losses = read_around(log, change)
-    lost = [f"line {3 - gone}"] * (packer is lzma)
-    assert (heard, losses) == ([line for line in log.lines if line not in lost], len(lost))
-
-
-def test_after_a_reboot_only_that_boots_gpu_lines_are_news(tmp_path):
-    async def scenario():
-        (log := Log(tmp_path)).write(1)
-        (reader := FileFollower(log.path, print, None)).close()
-        with log.path.open("a") as file:
-            for boot in (1, 2):
-                file.write(f"kernel: Linux version 6.8\nNVRM: Xid in boot {boot}\nport down\n")
-        news, end = follow.gpu_lines_of_this_boot(log.path, reader.cursor)
-        assert (news, end.offset) == (["NVRM: Xid in boot 2"], log.path.stat().st_size)
-
-    uvloop.run(scenario())
+    """Both copy for a rank whose waiter was killed."""
+    agent, stand_in = copier(owns_name=True), copier(owns_name=True)
+    agent(b"a" * LIMIT)
+    if call:
+        pause_at(monkeypatch, call, lambda: stand_in(b"mid"))
+    else:
+        stand_in(b"mid")
+    agent(b"en")
+    agent(b"d")
+    assert both(log) == [b"a" * LIMIT, b"midend"]

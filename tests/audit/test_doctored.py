@@ -357,6 +357,7 @@ def test_a_plan_may_leave_a_root_running_only_if_its_stall_had_ended(ended_s):
     doctor.plan(2, replicas=[], moves={})
     doctor.change("failure", what="rank hung")
     doctor.notes.append({"kind": "stall ended", "at_s": ended_s, "host": "h0"})
+    doctor.add("step", at_s=doctor.entry(2)["wall_ns"] / 1e9 + 0.1, host="h0")
     found = [text for text in checks.violations(doctor.notes) if "running on a root" in text]
     assert len(found) == (ended_s == 99)
 

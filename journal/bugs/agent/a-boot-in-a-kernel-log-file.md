@@ -9,4 +9,4 @@
 **Fix.** The agent reads on from its old cursor, and takes the GPU's lines after the last `Linux version`. Reading all of
 them would convict a host that was repaired between two boots.
 
-**Test.** `tests/agent/test_rotation.py`.
+**Test.** `tests/agent/test_rotated_host_logs.py`.

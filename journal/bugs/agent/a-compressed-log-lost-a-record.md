@@ -9,6 +9,6 @@ reported.
 
 **Fix.** A gzip file of up to 64 MiB is read, and every gap is told.
 
-**Test.** `tests/agent/test_rotation.py`.
+**Test.** `tests/agent/test_rotated_host_logs.py`.
 
 **Costs and limits.** A file in another folder or another compression is still only reported.

@@ -14,7 +14,7 @@ follower looks for them in the rotated files, and reads all that were written la
 gets a `skipped` event. The first version still lost lines if the log had been empty, since there are then no bytes to check;
 a newer rotated file shows that case.
 
-**Test.** `tests/agent/test_rotation.py`.
+**Test.** `tests/agent/test_rotated_host_logs.py`.
 
 **Costs and limits.** Each read fetches 512 bytes more. A running agent does not report a
 truncation that left no copy, since monitors rewrite their files in that way.

@@ -10,4 +10,4 @@ had brought this in.
 **Fix.** They are walked by name, newest first, and the walk ends at the cursor's file or at the first that is older. Of
 counted and dated names, only the commoner kind is read.
 
-**Test.** `tests/agent/test_rotation.py`.
+**Test.** `tests/agent/test_rotated_host_logs.py`.

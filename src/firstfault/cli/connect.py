@@ -75,18 +75,18 @@ def with_client(command: _Command, only_reads: bool = False) -> _Command:
         try:
             live = functools.partial(connect, config, endpoints, credentials, only_reads)
             source = _archive(data_dir) if data_dir else live()
-            if warning := getattr(source, "warning", ""):
-                click.echo(f"Warning: {inert(warning)}", err=True)
-            exit_code = command(source, **arguments) or (EXIT_ATTENTION if warning else 0)
+            exit_code = command(source, **arguments)
         except Unreachable as error:
             raise Failure(error, EXIT_UNREACHABLE) from error
         except (Rejected, ValueError) as error:
             raise Failure(error) from error
         finally:
+            if warning := getattr(source, "warning", ""):
+                click.echo(f"Warning: {inert(warning)}", err=True)
             if source and source.stale:
                 click.echo("Warning: no majority confirmed this answer; it may be old.", err=True)
-        if exit_code:
-            raise SystemExit(exit_code)
+        if exit_code or warning:
+            raise SystemExit(exit_code or EXIT_ATTENTION)
 
     for option in reversed(_LIVE_OPTIONS):
         run = option(run)

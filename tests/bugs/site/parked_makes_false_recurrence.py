@@ -1,14 +1,14 @@
 """While one replica is parked, rank 0 hangs on h0, trains 60 steps on another host, and hangs there.
 
-The second hang is put down to the job's code: that host is not named, and h0 is cleared.
+The second hang is put down to the job's code: that host is not named, and h0 leaves quarantine.
 --control: the same two hangs in a job with no parked replica.
 """
 
-from lab import LONG_DIAGNOSIS, XID, main, now, until
+from lab import XID, main, now, until
 
 
 def scenario(s, control):
-    s.build(dp=1 if control else 2, pp=2, spares=int(control), agent=LONG_DIAGNOSIS).up()
+    s.build(dp=1 if control else 2, pp=2, spares=int(control)).up()
     if not control:
         s.kernel("h3", XID)  # with no spare, replica 1 is parked
         s.need(until(s.plans, 30), "replica 1 was not parked")

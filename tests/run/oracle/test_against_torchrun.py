@@ -72,7 +72,9 @@ class Job:
         for sent, number in enumerate(self.row.signals):
             until(lambda sent=sent: len(self.files()) >= sent * ranks)
             # torchrun loses track of its ranks if it is signalled while it still starts them.
-            for launcher in [psutil.Process(node.pid) for node in self.nodes]:
+            for launcher in [
+                psutil.Process(node.pid) for node in self.nodes if "firstfault" not in node.args
+            ]:
                 until(lambda each=launcher: each.status() == psutil.STATUS_SLEEPING)
             for node in self.nodes:
                 node.send_signal(number)

@@ -1,0 +1,159 @@
+"""A log that is rotated while nobody reads it is read whole, or the loss is told."""
+
+import asyncio
+import gzip
+import lzma
+import os
+import shutil
+from itertools import count
+
+import pytest
+import uvloop
+
+from firstfault.agent.shell import follow
+from firstfault.agent.shell.follow import START, FileFollower
+
+
+class Log:
+    """Each write is a second after the last."""
+
+    def __init__(self, folder):
+        self.path, self.lines, self._clock = folder / "kern.log", [], count(1_000_000)
+        self.write(0)
+
+    def write(self, lines):
+        new = [f"line {len(self.lines) + n}" for n in range(lines)]
+        self.lines += new
+        with self.path.open("a") as file:
+            file.writelines(f"{line}\n" for line in new)
+        self._date(self.path)
+
+    def old(self, number):
+        return self.path.with_name(f"kern.log.{number}")
+
+    def rotate(self, how):
+        for number in (3, 2, 1):
+            if self.old(number).exists():
+                self.old(number).rename(self.old(number + 1))
+        if how == "rename":
+            self.path.rename(self.old(1))
+        else:
+            self._date(shutil.copy(self.path, self.old(1)))
+        self.path.write_text("")
+        self._date(self.path)
+
+    def _date(self, path):
+        os.utime(path, (at := next(self._clock), at))
+
+
+def read_around(log, change, restarts=True):
+    """The lines that are read before and after the change, and how many losses are told."""
+    heard, losses = [], []
+
+    def follower(cursor):
+        return FileFollower(
+            log.path, lambda lines, _: heard.extend(lines), cursor, on_loss=lambda: losses.append(1)
+        )
+
+    async def scenario():
+        (reader := follower(START)).drain()
+        change()
+        if restarts:
+            reader.close()
+            reader = follower(reader.cursor)
+        reader.drain()
+        reader.close()
+        await asyncio.sleep(0)
+
+    uvloop.run(scenario())
+    return heard, len(losses)
+
+
+@pytest.mark.parametrize("restarts", [True, False])
+@pytest.mark.parametrize("before", [0, 10])
+@pytest.mark.parametrize("times", [1, 3])
+@pytest.mark.parametrize("last", [0, 3, 30])
+@pytest.mark.parametrize("how", ["rename", "copytruncate"])
+def test_each_line_is_read_once(tmp_path, how, last, times, before, restarts):
+    log = Log(tmp_path)
+    log.write(5)
+    log.rotate(how)  # before anybody followed it
+    log.write(before)
+
+    def change():
+        for left in reversed(range(times)):
+            log.write(2)
+            log.rotate(how)
+            log.write(20 if left else last)
+
+    assert read_around(log, change, restarts) == (log.lines[5:], 0)
+
+
+@pytest.mark.parametrize("restarts", [True, False])
+def test_a_file_that_is_written_anew_is_read_though_it_is_no_shorter(tmp_path, restarts):
+    (log := Log(tmp_path)).write(1)
+    heard, _ = read_around(log, lambda: log.path.write_text("a longer line\n"), restarts)
+    assert heard == ["line 0", "a longer line"]
+
+
+@pytest.mark.parametrize("restarts", [True, False])
+@pytest.mark.parametrize("name", ["4", "20270109"])
+@pytest.mark.parametrize("before", [0, 3])
+def test_an_old_file_that_is_unpacked_or_copied_is_not_read_as_new(
+    tmp_path, before, name, restarts
+):
+    (log := Log(tmp_path)).rotate("rename")
+    log.write(before)
+
+    def change():
+        log.old(name).write_text("of last month\n")
+        log.rotate("rename")
+        log.write(1)
+
+    assert read_around(log, change, restarts) == (log.lines, 0)
+
+
+@pytest.mark.parametrize("before", [0, 3])
+def test_a_file_that_was_moved_elsewhere_is_told_of(tmp_path, before):
+    (log := Log(tmp_path)).write(before)
+
+    def change():
+        log.write(1)
+        log.path.rename(tmp_path / "elsewhere")
+        log.write(1)
+
+    assert read_around(log, change)[1] == 1
+
+
+@pytest.mark.parametrize(("suffix", "packer"), [("gz", gzip), ("xz", lzma)])
+@pytest.mark.parametrize("gone", [1, 2])
+def test_a_file_that_was_compressed_unread_is_read_or_told_of(tmp_path, gone, suffix, packer):
+    (log := Log(tmp_path)).write(1)
+
+    def change():
+        for _ in range(2):
+            log.write(1)
+            log.rotate("rename")
+        log.write(1)
+        (packed := log.old(f"{gone}.{suffix}")).write_bytes(
+            packer.compress(log.old(gone).read_bytes())
+        )
+        shutil.copystat(log.old(gone), packed)
+        log.old(gone).unlink()
+
+    heard, losses = read_around(log, change)
+    lost = [f"line {3 - gone}"] * (packer is lzma)
+    assert (heard, losses) == ([line for line in log.lines if line not in lost], len(lost))
+
+
+def test_after_a_reboot_only_that_boots_gpu_lines_are_news(tmp_path):
+    async def scenario():
+        (log := Log(tmp_path)).write(1)
+        (reader := FileFollower(log.path, print, None)).close()
+        with log.path.open("a") as file:
+            for boot in (1, 2):
+                file.write(f"kernel: Linux version 6.8\nNVRM: Xid in boot {boot}\nport down\n")
+        news, end = follow.gpu_lines_of_this_boot(log.path, reader.cursor)
+        assert (news, end.offset) == (["NVRM: Xid in boot 2"], log.path.stat().st_size)
+
+    uvloop.run(scenario())
