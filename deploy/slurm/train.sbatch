@@ -15,7 +15,7 @@
 #SBATCH --time=24:00:00
 #SBATCH --signal=B:USR1@600
 set -euo pipefail
-warned=false reason=''
+warned=false reason='' mark=job-$SLURM_JOB_ID.running
 trap 'warned=true' USR1 # at once, since a short job may be warned before it has started
 
 export FIRSTFAULT_CONFIG=${FIRSTFAULT_CONFIG:-/etc/firstfault/firstfault.toml}
@@ -80,6 +80,7 @@ await_preemption() { # a script that exits by itself is not requeued
 give_up() {
   await_preemption
   reason=$1
+  rm -f "$mark"
   echo "firstfault: giving up: $1" >&2
   exit 1
 }
@@ -107,6 +108,7 @@ make_way() {
   if [[ $last != "slurm-$SLURM_JOB_ID" ]] && ! { [[ $last == slurm-* ]] && is_over "${last#slurm-}"; }; then
     give_up "the coordinators are running $last. If that job is over, run \`firstfault stop --now\`"
   fi
+  if [[ $reason ]]; then stop_now; fi
   look
   if [[ $job == "$last" && $condition != ended ]]; then firstfault stop --now --yes; fi
 }
@@ -188,13 +190,12 @@ task() {
   while has_ranks; do sleep 0.2; done
 }
 
-make_way
 # Slurm also requeues a job when this script's node reboots. Only then is the mark left behind.
-mark=job-$SLURM_JOB_ID.running
 if ((${SLURM_RESTART_COUNT:-0} && !restarts)) && [[ -e $mark ]]; then
-  rm -f "$mark"
-  give_up "Slurm requeued the job after its first node was lost, and restarts is 0"
+  reason="Slurm requeued the job after its first node was lost, and restarts is 0"
 fi
+make_way
+if [[ $reason ]]; then give_up "$reason"; fi
 export elastic
 export -f look runs is_preempted await_the_end save_in_time task
 srun --ntasks-per-node=1 --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0 \
@@ -202,7 +203,10 @@ srun --ntasks-per-node=1 --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0
 agents=$!
 
 finish() { # after scancel too. A job that is left running would have its hosts blamed for silence
-  rm -f "$mark"
+  # A node that shuts down ends this script too, but Slurm then still takes the job to run.
+  if [[ $(scontrol show job "$SLURM_JOB_ID" 2>&1) =~ JobState=([A-Z]+) && ${BASH_REMATCH[1]} != RUNNING ]]; then
+    rm -f "$mark"
+  fi
   stop_now
   kill "$agents" 2>/dev/null || true
 }
@@ -218,3 +222,4 @@ for _ in {1..30}; do # a coordinator that lags may lack the end
   sleep 2
 done
 if [[ $how == "the job ended (stopped)"* ]]; then await_preemption; elif [[ $how ]]; then give_up "$how"; fi
+rm -f "$mark"

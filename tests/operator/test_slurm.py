@@ -78,18 +78,34 @@ def test_a_job_that_cannot_go_on_gives_up_its_allocation(url, tmp_path, status, 
 
 
 @pytest.mark.parametrize(
-    ("ending", "restarts", "starts"),
-    [(signal.SIGKILL, 0, 1), (signal.SIGKILL, 3, 2), (signal.SIGTERM, 0, 2)],
+    ("ending", "state", "restarts", "starts"),
+    [
+        (signal.SIGKILL, "RUNNING", 0, 1),
+        (signal.SIGKILL, "RUNNING", 3, 2),
+        (signal.SIGTERM, "RUNNING", 0, 1),
+        (signal.SIGTERM, "COMPLETING", 0, 2),
+    ],
 )
-def test_a_script_runs_again_after_a_reboot_only_if_it_may(url, tmp_path, ending, restarts, starts):
+def test_a_script_runs_again_after_a_reboot_only_if_it_may(
+    url, tmp_path, ending, state, restarts, starts
+):
     env, copy = stage(tmp_path, end=FINISHED), tmp_path / "train.sbatch"
     copy.write_text(SCRIPT.read_text().replace("restarts=0", f"restarts={restarts}"))
-    with subprocess.Popen(["bash", copy], env=env, start_new_session=True) as script:
+    with subprocess.Popen(
+        ["bash", copy], env=env | {"SHOWN": f"JobState={state}"}, start_new_session=True
+    ) as script:
         until((tmp_path / "waiting").exists)
         (os.killpg if ending == signal.SIGKILL else os.kill)(script.pid, ending)
     env = stage(tmp_path, end=FINISHED, condition="ended") | {"SLURM_RESTART_COUNT": "1"}
     assert subprocess.run(["bash", copy], env=env, timeout=60).returncode == 2 - starts
     assert (tmp_path / "calls").read_text().count("start job") == starts
+
+
+def test_a_job_that_may_not_run_again_ends_as_failed(url, tmp_path):
+    env = stage(tmp_path, {"job": "slurm-7"}) | {"SLURM_RESTART_COUNT": "1"}
+    (tmp_path / "job-7.running").touch()
+    assert submit(env).returncode == 1
+    assert "--failed=Slurm requeued" in (tmp_path / "calls").read_text().splitlines()[0]
 
 
 @pytest.mark.parametrize("how", ["terminated", "stopped"])
