@@ -5,7 +5,9 @@ from msgspec.structs import replace
 
 from firstfault import records
 from firstfault.observe.roster import Roster
+from firstfault.observe.supply import Supply
 from firstfault.recovery.laggards import Laggards
+from firstfault.recovery.planner import Planner
 from firstfault.recovery.supplies import Supplies
 from tests.pool.ledgers import diagnose, refill, to_be_drained
 from tests.pool.site import PoolSite
@@ -188,3 +190,14 @@ def test_an_outage_that_took_the_coordinator_too_is_not_the_first_hosts_to_boot(
     site.boot("h2")
     site.wait(4)
     assert (site.state.incidents[1].closing.how, site.drained) == ("confirmed", [])
+
+
+def test_the_decider_keeps_the_shared_suspect_out_before_a_refill_can_take_it():
+    site = PoolSite.training(spares=0, pp=1)
+    for number, suspects in enumerate([either("h2", "h3"), either("h3", "h5")], 1):
+        supply = Supply(wall_ns=site._now().wall_ns)
+        plan = Planner(site.state, supply, {number: suspects}).for_failure()
+        site.choose(records.Ruling(suspects, b"", plan))
+        site.wait(15)
+    assert (list(site.state.aside), site.runs("h3"), site.drained) == (["h3"], False, [])
+    assert site.state.host_state("h3") == "quarantined"

@@ -24,16 +24,20 @@ def processes(host="a", port=0, **table):
     return runner.TestProcesses(AgentTable(**table), host, lambda _: at, lambda: at)
 
 
-def finish(future, result):
-    if result.outcome not in job.UNFINISHED:
+def finish(future, said, result):
+    if result.outcome in job.UNFINISHED:
+        said.append(result.outcome)
+    elif said == (["waiting", "met"] if result.test.peer else []):
         future.set_result(result)
+    else:
+        future.set_exception(AssertionError(f"{said} came before {result}"))
 
 
 def results(*pairs):
     async def gather():
         futures = [asyncio.get_running_loop().create_future() for _ in pairs]
         for (tests, test), future in zip(pairs, futures, strict=True):
-            tests.start(test, partial(finish, future))
+            tests.start(test, partial(finish, future, []))
         return [(each.outcome, each.detail) for each in await asyncio.gather(*futures)]
 
     return uvloop.run(gather())
@@ -75,6 +79,21 @@ def test_two_hosts_use_the_best_transport_that_both_have(has_torch, without_torc
     other = processes("b", port, **({} if has_torch else without_torch)), job.Test("t", "peer", "a")
     for outcome, detail in results(one, other):
         assert (outcome, detail.startswith("over TCP")) == ("passed", not has_torch)
+
+
+def test_an_exchange_with_nobody_fails():
+    tester, test = core.Tester([]), job.Test("t", "peer", "b", peer_is_ready=True)
+
+    async def first_word():
+        said = asyncio.get_running_loop().create_future()
+        processes().start(test, said.set_result)
+        return await said
+
+    tester.ask(test, True, 0.0)
+    tester.on_result(uvloop.run(first_word()), True, 0.0)
+    for at_s in range(22):
+        tester.ask(test, True, at_s)
+    assert [each.outcome for each in tester.results] == ["failed"]
 
 
 @pytest.mark.parametrize(

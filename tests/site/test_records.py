@@ -19,9 +19,7 @@ QUOTES = [
 def test_a_fatal_error_counts_behind_any_amount_of_output(start):
     site = start(pp=1, timing={"collective_timeout_s": 60})
     flood = "print('\\n'.join(f'sample {i:07} ' + 'x' * 96 for i in range(2_000_000)))"
-    # Undeclared, a flood that took 10 s would be a hang, and get an early verdict.
-    declared = "from firstfault.watch import long_section\nwith long_section(600):"
-    site.request("h1", f"{declared} {flood}; raise RuntimeError({ECC!r})")
+    site.request("h1", f"{flood}; raise RuntimeError({ECC!r})")
     site.until("a plan", site.plans)
     site.is_well()
 
