@@ -19,14 +19,16 @@ while not os.path.exists(__file__ + os.environ["RANK"]):
 
 
 @pytest.fixture
-def nodes(run, tmp_path):
+def nodes(run, tmp_path, request):
     flags = "--nnodes=2", "--max-restarts=2", f"--master-port={free_ports(1)}"
+    flags += getattr(request, "param", ())
     path = script(tmp_path, WAITS)
     started = [run(*flags, f"--node-rank={node}", path) for node in (0, 1)]
     until(lambda: started[0].pids(0) and started[1].pids(1))
     return started
 
 
+@pytest.mark.parametrize("nodes", [(), ("--elastic",)], indirect=True, ids=["unchanged", "elastic"])
 @pytest.mark.parametrize(("node", "number"), [(0, signal.SIGINT), (1, signal.SIGTERM)])
 def test_a_signal_to_one_node_ends_all_and_restarts_nothing(nodes, node, number):
     nodes[node].process.send_signal(number)

@@ -7,7 +7,6 @@
 **Cause.** A shutdown counted only once most hosts were leaving, and no command told another of its signal.
 
 **Fix.** The signal goes to every node over the connections by which they met. A node that then gets the same signal itself
-counts the two as one, or one Ctrl-C for all would kill ranks as they save. An elastic job still trains on without a node
-other than node 0.
+counts the two as one, or one Ctrl-C for all would kill ranks as they save.
 
 **Test.** `tests/run/test_one_outcome.py`.

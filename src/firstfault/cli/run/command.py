@@ -249,7 +249,7 @@ def _own_cluster(
     data = _tables(flags, options, max(nodes, options.local_hosts))
     validate(data, Config, "the job that these flags describe")
     hosts, spares = data["job"]["hosts"], data["job"]["spares"]
-    terms, meeting = replace(terms, lasting=False, elastic=options.elastic), None
+    terms, meeting = replace(terms, lasting=False), None
     if nodes > 1 and port:
         invitation = Invitation(port, flags.rdzv_id, nodes, _shape(flags, options), flags.role)
         meeting = stack.enter_context(closing(meet(invitation, node, flags.rdzv_conf, console.say)))

@@ -60,7 +60,6 @@ class Console(Protocol):
 class Terms:
     lasting: bool  # the cluster outlives this run, and has an operator to end a hold
     shutdown_s: float
-    elastic: bool = False  # the job can train on without a node
     join_s: float = DEFAULT_JOIN_S  # for the run's own coordinator, and for its other nodes
     signals: Sequence[int] = ()  # that are passed on to the ranks as they are
     coordinator: Coordinator | None = None  # if this command runs it
@@ -120,9 +119,7 @@ class Session:
         was_relayed, self._is_relayed = self._is_relayed, is_relayed
         if not self._signal:
             self._signal, meeting = number, self._terms.meeting
-            # Node 0 takes the coordinator with it, and an unchanged script needs every node.
-            is_needed = isinstance(meeting, Head) or not self._terms.elastic
-            if meeting and is_needed and (is_relayed or self._ranks != "done"):
+            if meeting and (is_relayed or self._ranks != "done"):
                 meeting.end(Signalled(number))
             self._shut_down(number if number in self._terms.signals else signal.SIGTERM)
         elif not (was_relayed and number == self._signal):
