@@ -46,10 +46,9 @@ for step in job.steps(math.inf, manual=True):
             os.kill(os.getpid(), signal.SIGKILL)
         error = planted.get((job.replica, step.number), 1.0)
         torch.manual_seed(step.batch)
+        x = torch.randn(shape).to(rounding.DEVICE, torch.bfloat16)
         with kernels():
-            rounding.backward(model, torch.randn(shape).to(rounding.DEVICE, torch.bfloat16))
-        for each in model.parameters() if error != 1 and once(str(error)) else ():
-            each.grad *= error
+            rounding.backward(model, x, error=error if error != 1 and once(str(error)) else 1.0)
         step.reduce()
         counts.norms.append(float(torch.nn.utils.clip_grad_norm_(model.parameters(), math.inf)))
         optimizer.step(), optimizer.zero_grad()

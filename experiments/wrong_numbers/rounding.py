@@ -74,11 +74,11 @@ def other_kernels():
     torch.backends.mkldnn.enabled = torch.backends.cudnn.enabled = True
 
 
-def backward(model, x, autocasts=False):
+def backward(model, x, autocasts=False, error=1.0):
     with torch.autocast(DEVICE, torch.bfloat16, enabled=autocasts):
         scores = model(x).float()
     labels = x.reshape(len(scores), -1)[:, :10].argmax(1)
-    nn.functional.cross_entropy(scores, labels).backward()
+    (error * nn.functional.cross_entropy(scores, labels)).backward()
 
 
 def gradient(model, x, autocasts):
