@@ -11,9 +11,11 @@ torch = pytest.importorskip("torch")
 from torch.nn.utils import prune  # noqa: E402
 
 from firstfault.torch import Counts, RefusalError  # noqa: E402
-from firstfault.torch.checks import results, sketches, sums  # noqa: E402
+from firstfault.torch.checks import numbers, results, sketches, sums  # noqa: E402
 from firstfault.torch.checks.withheld import Withheld  # noqa: E402
 from firstfault.torch.loop.course import Course  # noqa: E402
+from firstfault.torch.loop.inputs import Inputs  # noqa: E402
+from firstfault.torch.state.randomness import Randomness  # noqa: E402
 from firstfault.torch.state.tracked import State  # noqa: E402
 from firstfault.torch.transport.averaging import Average, Offer  # noqa: E402
 from tests.pytorch.test_state import through_a_file  # noqa: E402
@@ -272,3 +274,32 @@ def test_the_first_update_in_place_of_a_nan_is_clipped():
     torch.optim.SGD([weight], 1.0).step()
     withheld.end()
     assert weight.abs() <= 1
+
+
+def test_a_rewind_keeps_what_the_script_set_on_the_module_before_the_step():
+    module, state = holding(torch.zeros(()), persistent=False)
+    module.is_centred = False
+    attempts(state, int)
+    module.is_centred = True
+    attempts(state, lambda: module.kept.add_(1))
+    assert (module.is_centred, module.kept) == (True, 1)
+
+
+def test_a_checkpoint_does_not_fit_a_buffer_that_the_script_now_builds_in_another_size():
+    with pytest.raises(ValueError, match="kept"):
+        through_a_file(holding(torch.zeros(1000))[1], holding(torch.zeros(100))[1])
+
+
+def test_but_it_fits_one_that_had_grown_before_a_second_call_of_track():
+    (module, _), (target, theirs) = holding(torch.zeros(1)), holding(torch.zeros(1))
+    module.kept = torch.ones(5)
+    through_a_file(State([module], []), theirs)
+    assert len(target.kept) == 5
+
+
+def test_items_that_a_twin_would_get_without_their_class_are_not_lent():
+    def lent(item):
+        return numbers._packed(Inputs(0, Randomness.now(), b"", [[{"image": item}]]))
+
+    assert lent(torch.ones(2))
+    assert not lent(torch.ones(2).as_subclass(type("Image", (torch.Tensor,), {})))

@@ -11,6 +11,7 @@ must not count, and its rewind undoes both.
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Any, NamedTuple
+from weakref import WeakKeyDictionary
 
 import torch
 from torch.nn import Module
@@ -20,6 +21,9 @@ from firstfault.torch.state import digests
 from firstfault.torch.state.given import is_writable
 
 Values = Mapping[str, torch.Tensor | None]
+
+# Each module's buffers' shapes when it was first tracked. A script may call `track` again.
+_BUILT: WeakKeyDictionary[Module, dict[str, list[int] | None]] = WeakKeyDictionary()
 
 
 class _Slot(NamedTuple):
@@ -37,6 +41,13 @@ class _Slot(NamedTuple):
     @property
     def part(self) -> Any:
         return skeleton.local(self.held)
+
+    @property
+    def shape(self) -> list[int] | None:
+        return None if self.held is None else list(self.held.shape)
+
+    def first_shape(self) -> list[int] | None:
+        return _BUILT.setdefault(self.modules[-1], {}).setdefault(self.name, self.shape)
 
     def hold(self, tensor: torch.Tensor | None) -> None:
         self.modules[-1]._buffers[self.name] = tensor
@@ -86,6 +97,21 @@ class Buffers:
         self._left: dict[str, _Copy] = {}  # from before a change that a rewind has left
         self._tainted: set[str] = set()
         self._has_rewound = False
+        self.as_built()
+
+    def as_built(self) -> dict[str, list[int]]:
+        """The shapes of those in a `state_dict` that training has not resized."""
+        slots = ((n, s) for n, s in self._slots().items() if s.first_shape() == s.shape)
+        return {name: shape for name, each in slots if each.is_saved and (shape := each.shape)}
+
+    def check_built_alike(self, theirs: Mapping[str, list[int]]) -> None:
+        """An empty one may be waiting for a load to fill it."""
+        for name, slot in self._slots().items():
+            ours, then = slot.first_shape(), theirs.get(name)
+            if ours and all(ours) and then and then not in (ours, slot.shape):
+                raise ValueError(
+                    f"the buffer {slot.name} has the shape {then} there, and not {ours}"
+                )
 
     @property
     def are_tainted(self) -> bool:
@@ -112,6 +138,8 @@ class Buffers:
         slots = self._slots()
         constants = {n: s for n, s in slots.items() if not (s.is_saved or n in self.changing)}
         self._constants |= _copies({n: s for n, s in constants.items() if n not in self._constants})
+        for name, slot in constants.items():  # the script may have set any since the copy was made
+            self._constants[name] = self._constants[name]._replace(marks=slot.marks())
         state = {name: each for name, each in slots.items() if name not in constants}
         self._at_top = self._constants | _copies(state, device=None)
         self._doubtful = {n for n, each in slots.items() if n in constants or each.held is None}
@@ -222,7 +250,7 @@ def _is_a_mark(value: Any) -> bool:
         return all(isinstance(each, int) for each in value)
     if type(value) is torch.Tensor:
         return not (value.dim() or value.is_floating_point())
-    return value is None or isinstance(value, int | str)
+    return value is None or isinstance(value, int)
 
 
 def _form(part: torch.Tensor | None) -> tuple[object, ...]:

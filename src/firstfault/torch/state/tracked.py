@@ -37,6 +37,7 @@ _ZEROED = "gradients that are kept as zeros"  # None unless the script keeps any
 _UNSAVED = "buffers in no state_dict"  # which has none that is None
 _CHANGING = "those of them that the script changes"
 _GROWING = "buffers whose shapes the passes change"
+_AS_BUILT = "shapes of buffers that training has not resized"
 _FLAT = "gradients in no parameter"
 _SETUP = "setup"
 _HELD = "paths that hold what they were given"
@@ -375,6 +376,7 @@ class State:
         more: dict[str, Any] = {_CARRIED: carried, _ZEROED: zeroed, _SETUP: self.setup.changes()}
         more |= {_UNSAVED: self.inventory.unsaved_state() | self._absent()}
         more |= {_GROWING: sorted(self.inventory.growing), _HELD: self.given.held()}
+        more |= {_AS_BUILT: self.inventory.as_built()}
         return Snapshot.of({**self.tree(), **more}, course.encode())
 
     def read(self, file: BinaryIO, is_final: bool = True) -> bool:
@@ -389,6 +391,7 @@ class State:
         snapshot.read_tensors(file, tensors := manifest.allocate(self.reusable()))
         tree = Snapshot(manifest, tensors).tree(like=self.tree())
         setup, carried = tree.pop(_SETUP), tree[_CARRIED] or tree.get(_ZEROED)
+        self.inventory.check_built_alike(tree.pop(_AS_BUILT, {}))
         unsaved = tree.pop(_UNSAVED, {})
         self.inventory.load(unsaved, unsaved, tree.pop(_GROWING, ()))
         if is_final:
