@@ -93,6 +93,7 @@ def disturb(world: World, rng: random.Random) -> None:
         cluster.network.cuts |= ways
         time.sleep(rng.choice((1, 2) if world.short else (1, 3, 13)))
         cluster.network.cuts -= ways
+        threading.Thread(target=_note_return, args=(world, host), daemon=True).start()
     elif world.agent_locks[host].acquire(blocking=False):
         world.failure("agent killed", host)
         cluster.kill(host)

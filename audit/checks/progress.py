@@ -124,7 +124,8 @@ def _steps_with_an_agent(record: Record, from_s: float, at_s: float) -> bool:
     A step is dated late, so the last one of a rank that has since been replaced does not count.
     """
     failures = (note for note in record.of("failure") if from_s < note["at_s"] < at_s - MISSED_S)
-    killed = {note["target"]: note["at_s"] for note in failures if note["what"] == "agent killed"}
+    silencing = "agent killed", "host cut from the coordinators"
+    killed = {note["target"]: note["at_s"] for note in failures if note["what"] in silencing}
     since_s = min(max(killed.values(), default=from_s), at_s - READING_S)
     for back in record.of("agent back"):
         if killed.get(back["host"], at_s) < back["at_s"] < at_s - READING_S:

@@ -16,13 +16,14 @@ from tests.agent.driver import Driver, orders
 from tests.agent.test_host import cluster_in
 
 
-def test_a_gauge_whose_label_repeats_its_value_shows_a_second_fault_after_a_reset():
+@pytest.mark.parametrize("between", [0, 13])
+def test_a_gauge_whose_label_repeats_its_value_shows_a_second_fault_after_another(between):
     gauge = 'DCGM_FI_DEV_XID_ERRORS{{gpu="2",Hostname="s0",err_code="{0}"}} {0}'.format
     driver = Driver(host="s0")
     driver.do("on_message", "c0", orders())
     driver.do("on_lines", [gauge(48)], monitor=True)
     driver.do("on_message", "c0", orders(2, released={"s0": 2}))
-    driver.do("on_lines", [gauge(48), gauge(0)], monitor=True)
+    driver.do("on_lines", [gauge(48), gauge(between)], monitor=True)
     assert len(driver.faults()) == 1
     driver.do("on_lines", [gauge(48)], monitor=True)
     assert len(driver.faults()) == 2

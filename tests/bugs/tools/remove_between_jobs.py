@@ -15,7 +15,9 @@ def scenario(site):
     if not CONTROL:
         site.must("stop", "--yes")
         site.need("the ranks end", lambda: not site.ranks())
-    site.show("spares", "remove", "h1")
+    code, said = site.show("spares", "remove", "h1")
+    if not code:
+        return CONTROL, said  # only an idle host may go without an eviction
     site.must("evict", "h1", "--yes", "--wait", 0)
     site.show("hosts")
     code, said = site.show("spares", "remove", "h1")

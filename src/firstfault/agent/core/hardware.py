@@ -86,7 +86,8 @@ class Hardware:
 
     def follow_gauge(self, line: str) -> None:
         """For a monitor's line with no fault. Once a gauge is reset, it can show a new one."""
-        if self._gauges and (shown := _gauge(line)) and not int(shown.value):
+        shown = _gauge(line) if self._gauges else None
+        if shown and (not int(shown.value) or _series(shown)[0] == _LAST_XID):
             for each in [g for g in self._gauges if _series(g) == _series(shown)]:
                 self._gauges.remove(each)
                 self.changed = True

@@ -119,12 +119,19 @@ class Session:
         was_relayed, self._is_relayed = self._is_relayed, is_relayed
         if not self._signal:
             self._signal, meeting = number, self._terms.meeting
-            if meeting and (is_relayed or self._ranks != "done"):
+            if meeting and (is_relayed or self._is_needed):
                 meeting.end(Signalled(number))
             self._shut_down(number if number in self._terms.signals else signal.SIGTERM)
         elif not (was_relayed and number == self._signal):
             is_second_ctrl_c = self._signal == number == signal.SIGINT
             self._shut_down(signal.SIGKILL if is_second_ctrl_c else signal.SIGTERM)
+
+    @property
+    def _is_needed(self) -> bool:
+        """Whether the job can still use this node's ranks, or the coordinator beside them."""
+        has_a_place = any(host.name in self._state.places for host in self._hosts)
+        is_left_out = self._state.running and not (has_a_place or self._terms.coordinator)
+        return self._ranks != "done" and not is_left_out
 
     def _on_relayed(self, number: int) -> None:
         if not self._signal:
