@@ -8,11 +8,11 @@ runs. The agents flip between the two ledgers, and sound hosts are convicted.
 import contextlib
 import sys
 import time
+from pathlib import Path
 
 from kit import (
     CONTROL,
     HOSTS,
-    Path,
     SetupFailed,
     asks_for_recover,
     back_up,
