@@ -40,3 +40,16 @@ def test_a_new_job_does_not_place_both_ends_of_a_dead_path():
     site.choose(records.Diagnosed(1, {"h2": Conclusion("passed", "")}, paths=(("h2", "h3"),)))
     site.start()
     assert site.state.view.moved == {3: "spare0"}
+
+
+@pytest.mark.parametrize("is_heard", [True, False])
+def test_no_replica_restarts_in_place_on_a_host_whose_launcher_is_ending(is_heard):
+    site = PoolSite.training(spares=0)
+    site.says["h2"] = {"leaving": True}
+    site.wait(1)
+    if not is_heard:
+        site.lose_agent("h2")
+        site.wait(1)
+    site.die("h3")
+    site.wait(2)
+    assert [plan.parked for plan in site.state.plans] == [(1,)]

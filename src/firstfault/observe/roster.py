@@ -47,7 +47,7 @@ class Roster:
         self.stranded: set[str] = set()  # spares that the job is not known to reach
         self.failed_a_test: set[str] = set()  # by their own word, which the ledger may have too
         self._outages: dict[str, tuple[float, float]] = {}  # that ended lately: from when, to when
-        self._leaving: set[str] = set()
+        self.leaving: set[str] = set()
         self._stuck: set[str] = set()  # their connections to some host are
         self._kernel_answered_at_s: dict[str, float] = {}
         self._probed: dict[str, dict[str, tuple[Probe, float]]] = {}  # by target, then by prober
@@ -128,7 +128,7 @@ class Roster:
             (each, now_s) for each in beat.kernels_up if each in self.beats
         )
         (self._stuck.add if beat.stuck else self._stuck.discard)(host)
-        (self._leaving.add if beat.leaving else self._leaving.discard)(host)
+        (self.leaving.add if beat.leaving else self.leaving.discard)(host)
         (self.doubtful.add if beat.comparisons or beat.unverified else self.doubtful.discard)(host)
         has_failed = beat.tested and any(each.convicts for each in beat.tested)
         (self.failed_a_test.add if has_failed else self.failed_a_test.discard)(host)
@@ -214,7 +214,7 @@ class Roster:
 
     def is_shutting_down(self, state: Recorded) -> bool:
         """Whether most of the job's hosts were told to end. Then no exit or stall is a fault."""
-        return 2 * sum(host in state.places for host in self._leaving) > len(state.places)
+        return 2 * sum(host in state.places for host in self.leaving) > len(state.places)
 
     def is_moving(self, now_s: float) -> bool:
         return now_s - self.motion.moving_at_s <= self.patience_s

@@ -18,6 +18,8 @@ def is_unfit(host: str, job: Job, state: JobState, roster: Roster, now_s: float)
     """Whether its own word is that no rank should start there: in any place, old or new."""
     if (beat := roster.beats.get(host)) is None or roster.may_be_heard_elsewhere(host, now_s):
         return False
+    if beat.leaving and state.running and state.job.elastic:
+        return True  # the others would wait for a joiner that nobody starts
     is_news = beat.slot >= state.released.get(host, 0)
     # A noted record lets a host keep its place, for as long as no spare can take it.
     is_noted = beat.duties and host in state.standings.noted
@@ -74,7 +76,7 @@ class Supplies:
         # This coordinator may have heard less than the ledger holds, and earlier ones get pruned.
         checkpoint = max(filter(None, (roster.checkpoint, state.checkpoint)), default=None)
         # A host with no ranks is in `idle`, and one with a rank that has ended is in `phases`.
-        resting = [host for host in (*roster.idle, *roster.phases) if host in state.places]
+        resting = [h for h in (*roster.idle, *roster.phases, *roster.leaving) if h in state.places]
         return Supply(
             ready,
             unheard,
