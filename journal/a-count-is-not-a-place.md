@@ -11,7 +11,7 @@ those were other items: each lost 4 to 17 of 48 samples after one kill, and exit
 | Open the pass twice at the start, and refuse if it differs | That moves a source's counters, uses up a queue, and refuses sound augmentation |
 | Only compare a digest, and stop if it differs | Nothing is silent, but one kill would end most of those jobs, and no rerun could go on |
 | Always read every earlier pass again | Right for any seeded source, but a replacement in epoch 90 would read 90 epochs |
-| Record what decides the order, try the quickest way first, and compare a digest after each | Chosen. All 33 sources of `tests/pytorch/test_orders.py` give the first process's items at seven places |
+| Record what decides the order, try the quickest way first, and compare a digest after each | Chosen. All 34 sources of `tests/pytorch/test_orders.py` give the first process's items at seven places |
 
 All but the last were rejected on paper. The digest is what lets the rest be guesses: a source's attributes are searched
 for generators, epochs and counts, and a wrong guess only leads on to the next way. Counts other than the epoch are set only
@@ -26,8 +26,9 @@ own position with floats therefore passes in any order.
 A source's `state_dict` is tested by keeping it from four items back. With one item, a shuffle of twelve would pass one time
 in twelve. Our first version loaded a state that had fewer items behind it, and a source that forgets its shuffle buffer then
 passed; such a pass is now read from its start. If no way fits a source that has a state and no sampler, its latest state is
-trusted, since a curriculum changes its items soundly. An iterable data set in workers is trusted at once: masking tokens at
-random would otherwise make each restart read its whole pass.
+trusted, since a curriculum changes its items soundly. We first trusted an iterable data set in workers at once, since masking
+tokens at random makes each restart read its whole pass. But a forgotten shuffle buffer is commonest just there, and lost samples
+are worse than lost time. Such a stream now warns, and names `checked=False`.
 
 ## Cost
 

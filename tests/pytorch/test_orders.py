@@ -83,7 +83,7 @@ class Offsets(Counts):
         return torch.randint(10**6, ())
 
 
-class Forgetful(Counts):
+class Forgetful(Counts, data.IterableDataset):
     """Its state is how far it has filled its buffer, as a Hugging Face stream's is."""
 
     def __iter__(self):
@@ -137,6 +137,7 @@ SOURCES = {
     "buffered in kept workers": lambda: data.DataLoader(Order(buffered), **KEPT),
     "random offsets": Offsets,
     "forgetful": lambda: Forgetful(at=0),
+    "forgetful in workers": lambda: StatefulDataLoader(Forgetful(at=0), num_workers=1),
     "deferring sampler": lambda: StatefulDataLoader(range(SIZE), sampler=Deferring()),
 }
 

@@ -83,11 +83,6 @@ def only_counts(source: object, state: Any) -> bool:
     return bool(found) and all(each is None for each in found)
 
 
-def draws_in_workers(source: object) -> bool:
-    """Whether items that are read again after a load may soundly differ in all that shows."""
-    return not is_indexed(source) and any(loader.num_workers for loader in within(source))
-
-
 def keeps_workers(source: object) -> bool:
     """Of a kind that may decide its order."""
     return not is_indexed(source) and any(loader.persistent_workers for loader in within(source))

@@ -137,7 +137,7 @@ class Pass:
             return
         drawn = [*map(draws.state_of, draws.GLOBAL)], self.ordering.states()
         states.append((place.read, copy.deepcopy(state), place.trail, drawn))
-        lag = CHECKED_ITEMS * bool(place.trail and not dataloaders.draws_in_workers(source))
+        lag = CHECKED_ITEMS * bool(place.trail)
         while len(states) > 1 and states[1][0] <= place.read - lag:
             states.popleft()
         read, state, trail, then = states[0]

@@ -6,6 +6,7 @@ none leads there, the process stops before it trains on the wrong samples.
 """
 
 import copy
+import warnings
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, suppress
 from typing import Any, NamedTuple
@@ -59,6 +60,13 @@ class Resuming:
         place, source = self._place, self._source
         unloaded = list(self._unloaded()) if place.state is not None and place.trail else []
         for tried, way in enumerate(self._ways()):
+            if tried and place.skip < place.read and way == _Way():
+                warnings.warn(
+                    f"the state of {type(source).__name__} does not give the items that came after "
+                    f"it, so its stream reads {place.read} again; if they differ only by "
+                    "augmentation, write `job.stream(loader, checked=False)`",
+                    stacklevel=1,
+                )
             if tried:
                 dataloaders.drop_workers(source)
                 for each, state in unloaded:
@@ -84,7 +92,7 @@ class Resuming:
         place, source = self._place, self._source
         start = _Way(earlier_items=int(place.reorders))
         loads = [_Way(loads=True)] * (place.state is not None)
-        if place.trail and loads and not dataloaders.draws_in_workers(source):
+        if place.trail and loads:
             is_untested = place.skip < CHECKED_ITEMS
             if dataloaders.is_indexed(source) and not any(self._unloaded()):
                 if is_untested or place.reorders:  # a load shuffles once more than the pass did
