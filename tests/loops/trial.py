@@ -191,7 +191,10 @@ class Trial:
         recipe, forwards = self.recipe, [note for note in notes if note.kind == "forward"]
         overflown = {note.number for note in forwards if overflows(recipe, note.batch)}
         checked = {note.number for note in forwards if note.is_a_check} - overflown
-        if len(checked) > recipe.epochs + 2 * len(recipe.faults) + FALSE_ALARMS:
+        # Twins calibrate as each loop begins, and confirm the step after each checkpoint.
+        firsts = [recipe.epoch_end(epoch) for epoch in range(recipe.epochs - 1)]
+        due = {*range(0, recipe.steps, recipe.checkpoint_steps), *firsts, *(n + 1 for n in firsts)}
+        if len(checked - due) > 2 * len(recipe.faults) + FALSE_ALARMS:
             raise Wrong(f"twins repeated each other's batches at the steps {sorted(checked)}")
         passes, survivors = Counter(), set()
         checks = Counter(note.number for note in forwards if note.is_a_check and not note.shard)
