@@ -11,11 +11,9 @@ torch = pytest.importorskip("torch")
 from torch.nn.utils import prune  # noqa: E402
 
 from firstfault.torch import Counts, RefusalError  # noqa: E402
-from firstfault.torch.checks import numbers, results, sketches, sums  # noqa: E402
+from firstfault.torch.checks import results, sketches, sums  # noqa: E402
 from firstfault.torch.checks.withheld import Withheld  # noqa: E402
 from firstfault.torch.loop.course import Course  # noqa: E402
-from firstfault.torch.loop.inputs import Inputs  # noqa: E402
-from firstfault.torch.state.randomness import Randomness  # noqa: E402
 from firstfault.torch.state.tracked import State  # noqa: E402
 from firstfault.torch.transport.averaging import Average, Offer  # noqa: E402
 from tests.pytorch.test_state import through_a_file  # noqa: E402
@@ -295,11 +293,3 @@ def test_but_it_fits_one_that_had_grown_before_a_second_call_of_track():
     module.kept = torch.ones(5)
     through_a_file(State([module], []), theirs)
     assert len(target.kept) == 5
-
-
-def test_items_that_a_twin_would_get_without_their_class_are_not_lent():
-    def lent(item):
-        return numbers._packed(Inputs(0, Randomness.now(), b"", [[{"image": item}]]))
-
-    assert lent(torch.ones(2))
-    assert not lent(torch.ones(2).as_subclass(type("Image", (torch.Tensor,), {})))

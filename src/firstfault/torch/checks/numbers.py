@@ -408,10 +408,6 @@ def _measure(parameters: Sequence[torch.Tensor]) -> Measure:
 
 
 def _packed(inputs: Inputs | None) -> bytes:
-    """Empty if a twin would not get the same items, as it would not a subclass of Tensor."""
-    items = (each for _, each in skeleton.leaves(inputs.items if inputs else ()))
-    if any(skeleton.is_dense(each) and type(each) is not torch.Tensor for each in items):
-        return b""
     try:
         return inputs.pack() if inputs else b""
     except skeleton.NotPlainError:
