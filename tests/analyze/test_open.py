@@ -3,7 +3,7 @@
 import pytest
 
 from firstfault.analyze.report import analyze
-from tests.analyze.collected import HOSTS, torchrun, xid
+from tests.analyze.collected import HOSTS, raised, timed_out, torchrun, xid
 from tests.analyze.outright import KINDS, Job
 from tests.analyze.test_dumps import SHAPE, call, named
 from tests.analyze.test_innocents import BROKEN, SOUND, judged, logs, lost_a_peer
@@ -54,3 +54,27 @@ def test_an_odd_version_that_only_another_host_reports(tmp_path):
 def test_a_gpu_that_faults_on_the_memory_of_a_peer_whose_kill_is_reported_late(tmp_path):
     faulted = dies("RuntimeError: CUDA error: an illegal memory access was encountered", 1)
     assert judged(tmp_path, logs({1: faulted, 2: torchrun(2, 0, -9)}))[1] == (BROKEN,)
+
+
+@is_open("a file that hosts share does not show which of them said nothing")
+@pytest.mark.parametrize(
+    ("kind", "seed"), [("a_monitor_kills_a_waiter", 28), ("a_restart_moves_ranks_and_appends", 2)]
+)
+def test_a_silent_culprit_in_a_shared_file(tmp_path, kind, seed):
+    KINDS[kind](job := Job(seed))
+    assert job.culprits <= set(analyze(job.write(tmp_path)).verdict.hosts)
+
+
+@is_open("a bug in the job leaves the very same logs")
+def test_two_hosts_that_raise_alike_by_chance(tmp_path):
+    endings = {at: dies("OSError: [Errno 5] Input/output error", at) for at in (1, 2)}
+    assert set(judged(tmp_path, logs(endings))[1]) == {SOUND, BROKEN}
+
+
+@is_open("nothing shows where the earlier run ends")
+def test_an_earlier_run_that_no_line_marks_off(tmp_path):
+    files = {f"rank{rank}.log": timed_out(rank) for rank in range(3)}
+    files["rank1.log"][:0] = raised(
+        "RuntimeError: CUDA error: uncorrectable ECC error encountered", 1
+    )
+    assert judged(tmp_path, files)[0] != "attributed"

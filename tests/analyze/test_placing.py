@@ -6,7 +6,10 @@ import json
 import pytest
 
 from firstfault.analyze.report import analyze
+from tests.analyze.arrangements import one_pod_after_another
 from tests.analyze.collected import HOSTS, nccl, raised, reset, started, steps, torchrun, under, xid
+from tests.analyze.incidents import Incident
+from tests.analyze.outright import KINDS, Job
 from tests.analyze.test_collected import saved
 from tests.analyze.test_innocents import BROKEN, NOBODY, SOUND, judged, logs, lost_a_peer
 from tests.analyze.wrapped import ECC, dies, waited
@@ -54,6 +57,17 @@ def test_a_rank_that_the_last_job_lacks_is_not_one_that_trained_on(tmp_path, las
     assert judged(tmp_path, files) == ("attributed", (f"h{rank}",))
 
 
+def test_a_node_whose_clock_is_slow_keeps_its_logs_in_a_folder_that_jobs_share(tmp_path):
+    def node(job, rank, at, culprit):
+        ended = raised("KeyError: 1", rank) if rank == culprit else reset(rank)
+        return f"7_{job}{rank}/attempt_0/0/stderr.log", [f"[W504 {at}:00.1 s.cpp:2] up", *ended]
+
+    files = dict(node("zzzzzzz", rank, "06:00", 0) for rank in range(3))
+    files |= dict(node("aaaaaaa", n, at, 2) for n, at in enumerate(("09:00", "09:00", "08:55")))
+    verdict = analyze(saved(tmp_path, files)).verdict
+    assert (verdict.outcome, verdict.ranks) == ("attributed", (2,))
+
+
 # ---- starts
 
 
@@ -71,7 +85,19 @@ def test_a_launch_that_only_waits_does_not_hide_the_failure_before_it(tmp_path):
     assert judged(tmp_path, files) == CULPRIT
 
 
+def test_steps_that_only_lie_after_a_failure_make_no_earlier_start_of_it(tmp_path):
+    incident = Incident(740000, ("sigkill",))
+    one_pod_after_another(incident, incident.write(tmp_path))
+    assert judged(tmp_path) == ("attributed", tuple(incident.culprits))
+
+
 # ---- accusers
+
+
+def test_the_silent_host_that_a_killed_rank_waited_for_is_a_candidate(tmp_path):
+    KINDS["a_monitor_kills_a_waiter"](job := Job(0))
+    outcome, hosts = judged(job.write(tmp_path))
+    assert (outcome, set(hosts)) == ("ambiguous", {job.one, job.other})
 
 
 def test_a_waiter_that_gave_up_is_not_convicted_by_the_paths_that_then_fail(tmp_path):

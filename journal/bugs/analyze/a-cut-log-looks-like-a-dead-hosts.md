@@ -9,4 +9,4 @@ the commonest fault that `analyze` is for. A missing last newline does not tell 
 power loss cuts lines too. A log that is cut earlier is caught by its steps, if it has any. A log that
 stops while all its peers go on to time out is therefore taken as evidence, on purpose.
 
-**Test.** `test_a_log_that_was_cut_at_the_last_step` in `tests/analyze/test_innocents.py`, expected to fail.
+**Test.** `test_a_log_that_was_cut_at_the_last_step` in `tests/analyze/test_open.py`, expected to fail.

@@ -13,4 +13,4 @@ others, which is the usual case: one of the 45 reference incidents, and eight te
 and no process, at the time of the stall. The same holds for a fatal PCIe error of a device that no
 line identifies. A record that names a rank's process does not depend on its date.
 
-**Test.** `test_an_old_record_that_the_kernel_logs_zone_moves_to_the_stall` in `tests/analyze/test_innocents.py`, expected to fail.
+**Test.** `test_an_old_record_that_the_kernel_logs_zone_moves_to_the_stall` in `tests/analyze/test_open.py`, expected to fail.

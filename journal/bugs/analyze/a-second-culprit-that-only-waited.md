@@ -8,4 +8,4 @@ file, or only waited like the rest. Nobody innocent is named.
 **Why no fix is possible.** Its files are those of a sound host that waited for the first, or whose
 log was not collected. To name it is to convict such hosts. `ranks_without_files` lists what is missing.
 
-**Test.** `test_a_second_faulty_host_that_only_waited` in `tests/analyze/test_innocents.py`, expected to fail.
+**Test.** `test_a_second_faulty_host_that_only_waited` in `tests/analyze/test_open.py`, expected to fail.

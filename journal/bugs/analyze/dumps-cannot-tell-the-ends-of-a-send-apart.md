@@ -8,4 +8,4 @@
 and so would a dead path between them. In a collective, a third member's completing it tells; a pair
 has no third. Ambiguous is all that the files prove. A kernel log settles it.
 
-**Test.** `test_a_gpu_that_dies_in_a_send_is_told_from_the_other_end` in `tests/analyze/test_dumps.py`, expected to fail.
+**Test.** `test_a_gpu_that_dies_in_a_send_is_told_from_the_other_end` in `tests/analyze/test_open.py`, expected to fail.

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from firstfault.analyze.accusers import Accusers
 from firstfault.analyze.evidence import Evidence
 from firstfault.analyze.identities import Identities
+from firstfault.analyze.log_positions import quiet_hosts
 from firstfault.analyze.records import Record
 from firstfault.attribution.case import MAX_AMBIGUOUS_HOSTS, count_hosts, name_hosts
 from firstfault.attribution.results import NOBODY
@@ -95,7 +96,16 @@ class _Doubts:
             yield from self._storage_lost(finding.hosts)
         if finding.rule in _ON_OTHERS_WORD:
             yield from self._not_shown_by_others(finding)
+        if finding.rule == "unproven_record":
+            yield from self._waited_for(finding.hosts)
         yield from self._of_another_start(finding.hosts)
+
+    def _waited_for(self, hosts: Sequence[str]) -> Iterator[_Doubt]:
+        """A lead that may have ended a wait points as much at a host whose log just stops."""
+        quiet = tuple(host for host in quiet_hosts(self._stories) if host not in hosts)
+        if quiet and Accusers(self._stories, self._identities.lines).gave_up(hosts):
+            because = f"it may have waited for {name_hosts(quiet)}, which said nothing"
+            yield _Doubt("ambiguous", because, "Read the last lines of each.", quiet)
 
     def _not_shown_by_others(self, finding: Finding) -> Iterator[_Doubt]:
         accusers = Accusers(self._stories, self._identities.lines)

@@ -30,6 +30,8 @@ def outlived(lines: Sequence[Line], layout: Layout) -> set[Line]:
     stepped_past = ([end for end in ends.get(x.who.host, ()) if _precedes(end, x)] for x in steps)
     passed = max(stepped_past, key=len, default=[])
     over = len(passed) if steps else max(map(len, ends.values()), default=0) - 1
+    if passed and any(_is_dated_before(x, passed[-1]) for x in steps):
+        passed = []  # then only files that were joined may have put those steps after it
     found = _before_a_launch(lines)
     for host, own in by_host.items() if over > 0 else ():
         # A launcher that gave up may have joined late, so that its only life is the job's last.
@@ -52,6 +54,11 @@ def _through(end: Line, own: Sequence[Line], later: Sequence[Line]) -> Iterator[
         is_a_summary = line.note.is_exit and line.note.who.pid == end.note.who.pid
         if line.log is end.log and line.note.last <= (until - 1 if is_a_summary else end.note.last):
             yield line
+
+
+def _is_dated_before(step: Line, end: Line) -> bool:
+    is_comparable = step.who.host == end.who.host and _precedes(end, step)
+    return bool(is_comparable and step.stamp and end.stamp and end.stamp.since(step.stamp) > 0)
 
 
 def _ended_together(end: Line, other: Line | None, own: Sequence[Line]) -> bool:

@@ -60,10 +60,11 @@ def _keep_latest_launches(collected: Collected) -> None:
     pairs = [(each[-1], each[-2]) for each in runs if len(each) > 1 and each[-2][-1] < each[-1][0]]
     if not pairs and all(name in times for names in twice for name in names):
         return  # they are copies
+    last_homes = {max(x, key=lambda name: times.get(name, [-inf])) for x in homes.values()}
     for name, logs in folders.items():
         if name not in times or not pairs:
             why, unread = _UNDATED, True
-        elif _is_of_the_earlier(times[name], *max(pairs)):
+        elif _is_of_the_earlier(times[name], *max(pairs), name in last_homes):
             why, unread = _EARLIER, False
         else:
             continue
@@ -72,11 +73,13 @@ def _keep_latest_launches(collected: Collected) -> None:
         collected.logs = [log for log in collected.logs if log.path not in gone]
 
 
-def _is_of_the_earlier(own_s: list[float], later_s: list[float], earlier_s: list[float]) -> bool:
-    """Each is a folder's times. The nodes of one job start at about the same time."""
+def _is_of_the_earlier(
+    own_s: list[float], later_s: list[float], earlier_s: list[float], is_a_ranks_last: bool
+) -> bool:
+    """Each is a folder's times. The nodes of one job start together, but a clock may be slow."""
     early_s = later_s[0] - own_s[-1]
     is_nearer = own_s[0] - earlier_s[-1] < later_s[0] - own_s[0]
-    return early_s > CLOCK_SLACK_S or (early_s > 0 and is_nearer)
+    return (early_s > CLOCK_SLACK_S and not is_a_ranks_last) or (early_s > 0 and is_nearer)
 
 
 def _keep_one_attempt(collected: Collected) -> None:

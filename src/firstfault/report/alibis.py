@@ -8,6 +8,7 @@ from firstfault.evidence.events import SYMPTOM_ROLES, Event
 from firstfault.report import words
 
 MAX_TIED = 3  # that get a line each
+_ALIBI = "all that it logged came of trouble elsewhere"
 
 
 class Tally:
@@ -27,15 +28,12 @@ class Tally:
         loud = f"it logged the most errors ({most:,})"
         loud += f", level with {words.count(len(loudest) - 1, 'other host')}" * (len(loudest) > 1)
         found = []
-        if earliest in totals and earliest not in named:
-            because = f"its error has the earliest timestamp, but {self._alibi(earliest)}"
+        if earliest in totals and self._has_an_alibi(earliest, named):
+            because = f"its error has the earliest timestamp, but {_ALIBI}"
             found.append(Cleared(earliest, "earliest", because))
-        for host in [each for each in loudest if each not in named][:MAX_TIED]:
-            found.append(Cleared(host, "loudest", f"{loud}, but {self._alibi(host)}"))
+        for host in [each for each in loudest if self._has_an_alibi(each, named)][:MAX_TIED]:
+            found.append(Cleared(host, "loudest", f"{loud}, but {_ALIBI}"))
         return tuple(found)
 
-    def _alibi(self, host: str) -> str:
-        own = sum(n for role, n in self._by_host[host].items() if role not in SYMPTOM_ROLES)
-        if own:
-            return f"its own {words.count(own, 'error')} did not single it out"
-        return "all that it logged came of trouble elsewhere"
+    def _has_an_alibi(self, host: str, named: Collection[str]) -> bool:
+        return host not in named and all(role in SYMPTOM_ROLES for role in self._by_host[host])

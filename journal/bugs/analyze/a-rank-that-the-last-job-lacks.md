@@ -1,0 +1,15 @@
+# An earlier, larger job's rank was mixed into the last
+
+**Found by.** An independent model tester (tools-k16).
+
+**How it showed.** In the agents' folders, the old culprit and the new one "failed together".
+
+**Cause.** Each rank's own latest generation was kept.
+
+**Fix.** An older generation's log is left out if it got no further than that generation's replaced logs, and not to
+the newest one's step.
+
+**Test.** `test_a_rank_that_the_last_job_lacks_is_not_one_that_trained_on`.
+
+**What failed, and costs.** Keeping only the newest generation would drop every replica that trained on through
+another's restart. The fix needs logged steps.
