@@ -104,3 +104,9 @@ def test_a_stall_whose_proof_the_verifier_rejects_still_gets_a_verdict(monkeypat
     mismatch = fault("collective_mismatch", "h2", at_s=1.0)
     (verdict,) = outcome_of(scene(mismatch, job={"dp": 2}, timing=REAL, duration_s=56)).verdicts
     assert verdict.outcome == "unattributed"
+
+
+def test_a_control_that_is_out_of_sight_at_the_deadline_is_waited_for():
+    hang, cut = fault("gpu_hang", "h1", at_s=5.0), {"at_s": 50.5, "for_s": 3.5, "stand_in": False}
+    outcome = play(hang, fault("reporter_crash", "h0", "h2", **cut), pp=1, dp=3, duration_s=64)
+    assert [each.hosts for each in outcome.verdicts] == [["h1"]]

@@ -117,6 +117,7 @@ class Bundle(Struct, frozen=True, kw_only=True):
     # Fatal records that have had their plans, if a rank has since died of its device's error.
     answered: tuple[Event, ...] = ()
     has_finishes: bool = False  # some replica's script has run to its end, and reports no more
+    proving: tuple[int, ...] = ()  # the circles in which a lead was all but proved a moment ago
 
     def contents(self) -> dict[str, Event]:
         """Every event that a verdict on this bundle could cite, by id."""

@@ -14,6 +14,7 @@ from firstfault.attribution.graph import Node
 from firstfault.attribution.verdict import Failure, Link, Outcome, Proof, Trouble
 
 NOBODY = Proof("nobody")
+ALL_BUT_PROVED_S = 40.0
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -49,6 +50,10 @@ class Lead:
     among: tuple[str, ...] = ()  # where the trouble is, if no host is suspected of it
     lasted_s: float = 0.0  # how much of the stall limit its evidence covers; 0 if nothing times it
     age_s: float = inf  # how old its trouble can be at most
+
+    @property
+    def is_all_but_proved(self) -> bool:
+        return bool(self.hosts) and self.lasted_s >= ALL_BUT_PROVED_S
 
 
 class Need(NamedTuple):

@@ -72,6 +72,9 @@ def overdue(case: Case, circles: set[int]) -> Iterator[Draft]:
     Replicas that are held up out of the view in numbers share one verdict, with the first of them.
     """
     bundle, leads = case.facts.bundle, case.leads_by_circle()
+    # A report counts for nothing while its successor is on its way, so one look may lack it.
+    in_sight = {c for c in leads if any(lead.is_all_but_proved for lead in leads[c])}
+    circles = circles - (set(bundle.proving) - in_sight)
     is_stuck = TRAINING in leads or bundle.stalled_s > case.facts.timing.settle_s
     is_suspected = any(lead.hosts for lead in leads.get(TRAINING, ()))
     if TRAINING in circles and is_stuck and (is_suspected or _has_begun(case)):

@@ -26,6 +26,7 @@ class _Stall:
     since_s: float
     seen_at_s: float
     is_answered: bool = False
+    proving_at_s: float = -inf  # when a host's proof was last seen to be all but complete
 
 
 class StallClocks:
@@ -43,6 +44,10 @@ class StallClocks:
         self._stalls = {c: each for c, each in self._stalls.items() if each.seen_at_s >= oldest_s}
         ages_s = ((circle, now_s - since_s) for circle, since_s in self._open())
         return {circle: age_s for circle, age_s in sorted(ages_s) if age_s >= DEADLINE_S}
+
+    def proving(self, timing: Timing, now_s: float) -> tuple[int, ...]:
+        since_s = now_s - GAP_SETTLES * timing.settle_s
+        return tuple(sorted(c for c, each in self._stalls.items() if each.proving_at_s >= since_s))
 
     def until_next_s(self) -> float:
         """From the last look to the next deadline."""
@@ -65,6 +70,8 @@ class StallClocks:
             dated_s = now_s - max((lead.lasted_s for lead in ours), default=0.0)
             stall = self._stalls.setdefault(circle, _Stall(dated_s, now_s))
             stall.since_s, stall.seen_at_s = min(dated_s, max(stall.since_s, moved_s)), now_s
+            if any(lead.is_all_but_proved for lead in ours):
+                stall.proving_at_s = now_s
             stall.is_answered &= now_s - stall.since_s >= DEADLINE_S
             stall.is_answered |= earlier.answers(case.facts, circle)
 

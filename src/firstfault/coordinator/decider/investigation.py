@@ -190,6 +190,7 @@ class Investigation:
             precedents=self._incidents.precedents(events),
             answered=open_evidence.answered(events),
             has_finishes=state.replicas.has_finishes,
+            proving=self._clocks.proving(roster.timing, now_s),
             leavers=gone,
             communicates=state.has_ever_trained,
             shared=shared,
