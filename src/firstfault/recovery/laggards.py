@@ -66,6 +66,9 @@ class _Upset:
     out_ns: int = 0  # until its replica had trained again
 
 
+_Kept = tuple[dict[str, deque[_Upset]], tuple[records.SitOut | None, int]]
+
+
 class Laggards:
     def __init__(self, state: JobState, roster: Roster, supplies: Supplies) -> None:
         self._state, self._roster, self._supplies = state, roster, supplies
@@ -84,8 +87,11 @@ class Laggards:
         hosts = (SlowHost(seen.host, *each, seen.delay_s) for seen, each in found if each)
         return tuple(sorted(hosts, key=lambda host: (-host.delay_s, -host.ratio)))
 
-    def restore(self, upsets: dict[str, deque[_Upset]]) -> None:
-        self.upsets = upsets
+    def snapshot(self) -> _Kept:
+        return self.upsets, self._last_sit_out
+
+    def restore(self, kept: _Kept) -> None:
+        self.upsets, self._last_sit_out = kept
 
     def apply(self, entry: Entry) -> None:
         state, record = self._state, entry.record

@@ -190,7 +190,7 @@ class Decider:
     def snapshot(self) -> bytes:
         """All that follows from the records alone. The rest is learned again from the hosts."""
         dates = vars(self._investigation.dates)
-        return pickles.dump((self.state, self._bookkeeper.costs, self._laggards.upsets, dates))
+        return pickles.dump((self.state, self._bookkeeper.costs, self._laggards.snapshot(), dates))
 
     def restore(self, snapshot: bytes, now: Now) -> None:
         """In place of `on_chosen` for each record that the snapshot covers."""
