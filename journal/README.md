@@ -38,6 +38,7 @@ guesses. An entry describes the code as it was when the entry was written, so it
 - [Orders as amendments](orders-as-amendments.md)
 - [One state for each replica](a-replicas-states.md)
 - [Convict by test](convict-by-test.md)
+- [Derive what a host is owed](derive-what-a-host-is-owed.md)
 
 ## The step and PyTorch
 
@@ -56,6 +57,8 @@ guesses. An entry describes the code as it was when the entry was written, so it
 - [A replacement is a resume](a-replacement-is-a-resume.md)
 - [Finding wrong numbers by repeating a batch](wrong-numbers.md)
 - [A rehearsal](a-rehearsal.md)
+- [A count is not a place](a-count-is-not-a-place.md)
+- [Telling rounding and a script's own draws from a broken host](rounding-is-not-a-fault.md)
 
 ## The host and the launcher
 
@@ -111,6 +114,9 @@ guesses. An entry describes the code as it was when the entry was written, so it
 - [Searches, batches and finer figures](searches-and-batches.md)
 - [Checks that changed with the fixes](checks-that-changed-with-the-fixes.md)
 - [Running the tests of real processes side by side](tests-side-by-side.md)
+- [Making CI steady](steady-ci.md)
+- [Putting the simulator's checks back](strict-checks-again.md)
+- [Work that is kept only in history](work-that-is-kept-in-history.md)
 
 ## Runs at full size
 

@@ -157,3 +157,16 @@ def test_after_a_reboot_only_that_boots_gpu_lines_are_news(tmp_path):
         assert (news, end.offset) == (["NVRM: Xid in boot 2"], log.path.stat().st_size)
 
     uvloop.run(scenario())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the log's folder is searched")
+def test_a_file_that_was_rotated_into_another_folder_is_read(tmp_path):
+    (log := Log(tmp_path)).write(1)
+
+    def change():
+        log.write(1)
+        (tmp_path / "old").mkdir()
+        log.path.rename(tmp_path / "old/kern.log.1")
+        log.write(1)
+
+    assert read_around(log, change)[0] == log.lines
