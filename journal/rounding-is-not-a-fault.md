@@ -17,11 +17,11 @@ the same tensor, at its worst in 100 batches.
 | Model | Type | Apart, median and most | Old limit | Batches past it | Ratio |
 |---|---|---|---|---|---|
 | ResNet | float32 | 0.0034, 0.018 | 0.0001 | 57 | 1.0 |
-| ResNet | autocast | 0.12, 0.25 | 0.0001 | 100 | 1.2 with a shake of 2^-18 |
+| ResNet | autocast | 0.12, 0.25 | 0.0001 | 100 | 0.54 |
 | ResNet | bfloat16 | 0.11, 0.24 | 0.03 | 85 | 0.59 |
-| Experts | autocast | 0.0049, 0.10 | 0.0001 | 100 | 6.5 with a shake of 2^-18 |
+| Experts | autocast | 0.0049, 0.10 | 0.0001 | 100 | 0.96 |
 | Experts | bfloat16 | 0.012, 0.13 | 0.03 | 32 | 0.96 |
-| Transformer | autocast | 0.032, 0.055 | 0.0001 | 100 | 4.2 with a shake of 2^-18 |
+| Transformer | autocast | 0.032, 0.055 | 0.0001 | 100 | 0.47 |
 | Transformer | bfloat16 | 0.043, 0.070 | 0.03 | 98 | 0.65 |
 
 In float32 the other two models stayed under 0.000001.
@@ -32,7 +32,7 @@ In float32 the other two models stayed under 0.000001.
 |---|---|
 | Higher floors | Rejected. A ResNet needs 25%, and a witness in float32 would lose the 0.1% that it can show on most models |
 | Three hosts, of which the closest two are right | What we had. Two hosts with one kernel agree exactly, and convict the third |
-| Shake by the weights' own last bits | Our first guess was that flipped roundings would cascade, so that the type of the passes would not matter. Under autocast it fell short by 6.5 times |
+| Shake by the weights' own last bits | Our first guess was that flipped roundings would cascade, so that the type of the passes would not matter. Under autocast the three ratios were 1.2, 6.5 and 4.2 |
 | Shake by the last bits of the type that the passes use | Chosen: 2^-7 in 16 bits, 2^-18 in 32 on a host, and 2^-10 on a device. The limit is three times the reach |
 | Noise on activations, by hooks | Not tried. Hooks miss graphs, compiled models and functional code |
 
@@ -56,6 +56,14 @@ Small slips name a replica once it has twelve, and twelve more for each of any t
 slips twice still names its host, as `origin`. So a script whose private draw makes a spike, too
 seldom for twins to meet it in their tries, can get a sound host diagnosed. We found no way to tell
 that from the fault that the checks exist for.
+
+## On real processes
+
+`experiments/wrong_numbers/mixed_kernels.py` ran each of the three models in bfloat16 on three
+replicas, with mixed kernels, through 170 patrols of three batches, a kill and a full restart.
+Nobody was named for its numbers, no loop became unverified, each restart matched its record, and a
+planted NaN and a spike were withheld. In the ResNet one host was named as slow, and swapped: it ran
+the other kernels, and took six times as long. All of this is on CPUs. No GPU could be had.
 
 ## What it costs
 

@@ -108,6 +108,21 @@ class Counter(nn.Module):
         return (x - self.mean.clone()) * self.mask / (1 + int(self.calls) % 3)
 
 
+class Bank(nn.Module):
+    """A buffer that grows, beside a running one. The pass reads both."""
+
+    def __init__(self, persistent):
+        super().__init__()
+        self.register_buffer("rows", torch.zeros(0, WIDTH), persistent=persistent)
+        self.register_buffer("mean", torch.zeros(WIDTH), persistent=persistent)
+
+    def forward(self, x):
+        if self.training:
+            self.rows = torch.cat([self.rows, x.detach()[:1].tanh()])
+            self.mean.lerp_(x.detach().mean(0), 0.2)
+        return x - self.mean.clone() + self.rows.sum(0) / 50
+
+
 class Transposed(nn.Module):
     def __init__(self):
         super().__init__()
@@ -173,6 +188,8 @@ _INNER = {
     "spectral norm": lambda: parametrizations.spectral_norm(_linear()),
     "weight norm": lambda: parametrizations.weight_norm(_linear()),
     "counter": Counter,
+    "bank": lambda: Bank(persistent=True),
+    "unsaved bank": lambda: Bank(persistent=False),
     "branch": Branch,
     "unused": lambda: Unused(WIDTH, WIDTH),
     "transposed": Transposed,

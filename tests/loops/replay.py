@@ -216,4 +216,6 @@ def _buffers(model):
 
 def _set_buffers(model, buffers):
     for name, buffer in model.named_buffers():
+        if buffer.shape != buffers[name].shape:
+            buffer.data = torch.empty_like(buffers[name])
         buffer.copy_(buffers[name])

@@ -293,3 +293,17 @@ def test_but_it_fits_one_that_had_grown_before_a_second_call_of_track():
     module.kept = torch.ones(5)
     through_a_file(State([module], []), theirs)
     assert len(target.kept) == 5
+
+
+@pytest.mark.xfail(strict=True, reason="a new process learns of such buffers only in `reduce()`")
+def test_a_checkpoint_has_what_flat_gradients_carry_into_the_next_step():
+    (_, state), (_, theirs), flat, new = (
+        holding(None),
+        holding(None),
+        torch.zeros(2),
+        torch.zeros(2),
+    )
+    attempts(state, lambda: state.carriers([flat.add_(1)]))
+    through_a_file(state, theirs)
+    attempts(theirs, lambda: theirs.carriers([new.add_(1)]))
+    assert new.tolist() == [2, 2]

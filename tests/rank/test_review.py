@@ -151,6 +151,13 @@ def test_an_overflow_that_most_replicas_share_holds_no_step():
     assert job.rounds == 1
 
 
+@pytest.mark.parametrize(("bad", "rounds"), [(5, 2), (8, 1)])
+def test_with_no_scaler_it_takes_one_test_at_most_and_counts_as_under_ddp(bad, rounds):
+    job = Job(8, lambda _, of, __: math.inf if of < bad else 1.0)
+    assert job.train() == sound(8) | dict.fromkeys(range(bad), math.inf)
+    assert (job.rounds, job.losers) == (rounds, set())
+
+
 @pytest.mark.parametrize("size", [6.5, 20.0])
 def test_several_bad_batches_raise_the_limit_but_never_past_a_spike(size):
     job, held = Job(4, lambda _, of, __: size if of == 1 else 1.0), []

@@ -9,4 +9,6 @@
 **Fix.** The limit on the whole norm stops at 8 wherever twins can test. Every batch over that now
 holds its step for two passes.
 
+The run with odd batches has not been measured again, so how many more steps it holds is unknown.
+
 **Test.** `test_several_bad_batches_raise_the_limit_but_never_past_a_spike`.
