@@ -18,7 +18,13 @@ from firstfault.torch.refusal import RefusalError
     [
         (lambda step: step + 20, True),
         (lambda step: 20 + step, True),
-        (lambda step: min(step + 20, 42), True),
+        (lambda step: min(step + 20, 99), True),
+        pytest.param(
+            lambda step: min(step + 20, 42),
+            True,
+            marks=pytest.mark.xfail(strict=True, reason="it looks just like a raised total"),
+        ),
+        (lambda step: (step + 20, 45)[1], False),
         (lambda step: step + 30, False),
         (lambda step: 45 if step < 40 else 60, False),
         (lambda step: step + (60 - step), False),
@@ -61,3 +67,15 @@ def test_totals_that_fall_short_in_another_way_do_not_end_the_job_early():
     assert totals.first(THIRD, 10, 50, is_rerun=False) == 60
     with pytest.raises(RefusalError, match="skipped phases add to"):
         totals.later(THIRD, 30)
+
+
+def test_a_plain_total_stands_though_its_number_might_have_been_added_up():
+    (totals := Totals()).first(THIRD, 20, 50, is_rerun=False)
+    assert totals.later(Course(step=60), 70) == 70
+    assert Totals().first(Course(step=15, total=30, earlier_total=10), 20, 15, is_rerun=True) == 20
+
+
+@pytest.mark.xfail(strict=True, reason="it looks just like a plain total")
+def test_a_long_phase_that_is_added_up_gets_what_the_skipped_ones_had_added():
+    (totals := Totals()).first(THIRD, 20, 50, is_rerun=False)
+    assert totals.later(Course(step=60), 20 + 90) == 150

@@ -60,6 +60,7 @@ def test_a_loop_that_breaks_is_saved_at_once_and_a_rerun_goes_on_as_if_it_had_no
     assert_trained_rightly(first)
     second = loop(31)
     assert spans(second) == [(7, 31)] * 2
+    # Step 4 is the first of the second phase.
     assert saved_steps(tmp_path) == [3, 4, 5, 7, 15, 20, 25, 30, 31]  # the first run's stay
     (tmp_path / "checkpoints").rename(tmp_path / "aside")
     assert loop(31).ends[0]["digest"] == second.ends[0]["digest"]

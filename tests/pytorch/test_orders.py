@@ -16,6 +16,7 @@ from torch.utils import data
 from torchdata.stateful_dataloader import StatefulDataLoader
 
 from firstfault.torch import Counts, RefusalError, Stream
+from firstfault.torch.checks.same_data import SameItems
 from firstfault.torch.loop.inputs import Inputs
 from firstfault.torch.state import snapshot
 from firstfault.torch.state.own import Own
@@ -359,3 +360,38 @@ def test_a_pass_that_format_4_began_ends_in_the_order_that_it_had():
     later = process(loader, state=snapshot.pack([{"the place of a stream": place}]))
     got = read(later, 3) + read(process(loader, state=later.counted), SIZE + 4)
     assert got[:7] == wanted[5:] and sorted(got[7:]) == list(range(SIZE))
+
+
+def test_a_seed_that_the_first_block_sets_reaches_its_stream():
+    def of_replica(replica):
+        seed()
+        own = process(Order(lambda _: torch.randperm(SIZE)))
+        return read(own, SIZE, take=lambda stream: torch.manual_seed(replica) and next(stream))
+
+    assert of_replica(0) != of_replica(1)
+
+
+def test_a_resume_does_not_set_back_a_generator_that_is_tracked():
+    def noise(state=b""):
+        (source := Order(shuffled)).rng = torch.Generator().manual_seed(0)
+        (own := Own([Stream(source, None, 0), source.rng])).load(state)
+        while True:
+            own.open()
+            drawn = torch.rand((), generator=source.rng).item()
+            next(own.streams[0]), own.close(), own.count()
+            yield drawn, own.counted
+
+    (_, state), *wanted = islice(noise(), 4)
+    assert [each for each, _ in islice(noise(state), 3)] == [each for each, _ in wanted]
+
+
+def test_replicas_whose_collate_reads_their_own_rows_do_not_read_the_same_data():
+    def digest(first):
+        order = data.DistributedSampler(range(SIZE), 1, 0)
+        own = process(
+            data.DataLoader(range(SIZE), sampler=order, collate_fn=lambda at: first + at[0])
+        )
+        own.open(), next(own.streams[0])
+        return SameItems(own, 1).digest(asked_for_batch=False)
+
+    assert digest(0) == digest(0) != digest(50)

@@ -10,11 +10,15 @@ pytest.importorskip("torch")
 
 import torch
 
+from firstfault.torch.checks.updates import Update, Updates
 from firstfault.torch.state import snapshot
 from firstfault.torch.state.setup import Setup
+from firstfault.torch.state.tracked import State
 
 FIELDS = "held", "number", ("model", object, None)
-Plain = dataclasses.make_dataclass("Plain", FIELDS, namespace={"step": None})
+Plain = dataclasses.make_dataclass(
+    "Plain", FIELDS, namespace={"step": lambda own: own.held.param_groups[0].update(lr=own.number)}
+)
 Slots = dataclasses.make_dataclass("Slots", FIELDS, slots=True)
 
 
@@ -55,3 +59,36 @@ def test_a_base_rate_that_is_taken_from_a_loaded_optimizer_is_the_first_runs():
     (first, _), (second, scheduler) = build(make), build(make, rate=0.125)
     second.restore(first.changes(), may_shrink=False)
     assert scheduler.number == 0.5
+
+
+def test_a_dict_that_the_script_reads_too_is_filled_in_place():
+    def make(optimizer, _):
+        return Plain(optimizer, {"limit": 1})
+
+    (first, scheduler), (second, its_scheduler) = build(make), build(make)
+    scheduler.number["limit"], held = 2, its_scheduler.number
+    second.restore(first.changes(), may_shrink=False)
+    assert its_scheduler.number is held and held == {"limit": 2}
+
+
+def test_a_trainer_with_a_step_that_sets_no_rate_keeps_its_own_numbers():
+    kind = dataclasses.make_dataclass("Trainer", FIELDS, namespace={"step": lambda own: own.number})
+    setup, trainer = build(lambda optimizer, model: kind(optimizer, 0, model))
+    trainer.number = 1
+    assert setup.changes()["counts"] == {}
+
+
+def test_updates_are_not_compared_if_their_sparse_means_differ():
+    def update(gradient, expected=None):
+        kept, model = [], torch.nn.ParameterList([torch.zeros(2)])
+        updates = Updates(lambda _, data: kept.append(data), said.append, speaks=True)
+        updates.expected, model[0].grad = Update.decode(expected), gradient.to_sparse()
+        now = Update(loop=1, step=0, randomness={}, shared={})
+        updates.reduced(state := State([model], []), list(model), now, is_saved=True)
+        model[0].data -= gradient
+        updates.applied(state), updates.at_top(state)
+        return kept[0]
+
+    said = []
+    update(2 * torch.ones(2), expected=update(torch.ones(2)))
+    assert "unchecked" in said[0]

@@ -12,4 +12,7 @@ old length, the old total stands.
 **Options.** Noting only that `job.step` was read would take a script that prints it, and goes from 20 steps to 40, for one
 that counts.
 
+**What the fix broke.** An independent model tester found that a plain total was ignored if the script added 20 to `job.step`
+for another purpose (torch-m8). The total must now be that very sum, so one that `min` has cut to a limit is missed.
+
 **Tests.** tests/loops/test_totals.py, and `test_a_mended_script_that_counts_its_totals_does_not_run_its_first_loop_again`.

@@ -16,4 +16,7 @@ only norms before and after clipping needs no equal mean, but would refuse a scr
 tensors that the block changes in place, but a running mean for the log is the same, and is sound. A limit that does not bite
 in the first step is missed too.
 
+**What the fix broke.** An independent model tester found that sparse and flat gradients were not sampled, so any two such
+means passed for equal (torch-m6). They now are.
+
 **Tests.** `test_a_restart_must_make_the_same_update_of_the_same_mean`.

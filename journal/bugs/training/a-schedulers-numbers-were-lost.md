@@ -10,4 +10,8 @@
 `step`. A constant that equals the loaded rate was taken from the optimizer, and gets its first value. A form that is still
 missed meets [the check of the update](a-restarts-update-was-unchecked.md).
 
+**What the fix broke.** An independent model tester found that a trainer with a `step` got its twin's shard or was refused,
+and that a restored dict was no longer the script's (torch-m3, m9, m4). A holder of the model now counts only for the numbers
+that it sets rates from, and containers are filled in place.
+
 **Tests.** tests/pytorch/test_schedulers.py.

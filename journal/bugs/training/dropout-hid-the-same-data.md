@@ -13,4 +13,7 @@ replica, they compare its arguments and two samples that are read under one seed
 replicas use equal indices into different data. Equal items count only if a twin's repeat gives the same gradient, which
 shows that `job.replica` plays no part.
 
+**What the fix broke.** An independent model tester found that own data sets were refused if their samples had slots, or were
+indices for `collate_fn` (torch-m11). A whole collated batch is now compared.
+
 **Tests.** `test_equal_items_are_refused_behind_dropout_unless_each_replica_takes_its_part`, and the case `default_sampler`.

@@ -26,6 +26,7 @@ from firstfault.torch.loop.passage import Passage, Steps
 from firstfault.torch.loop.rehearsal import Rehearsal
 from firstfault.torch.loop.sampler import Sampler
 from firstfault.torch.loop.step import Interrupted, Step
+from firstfault.torch.loop.totals import Counted
 from firstfault.torch.refusal import RefusalError
 from firstfault.torch.state.streams import Stream
 from firstfault.torch.state.tracked import Stateful
@@ -82,7 +83,7 @@ def _check(job: Job, checkpoint_steps: int, keep_checkpoints: int | None, backen
 
 
 def _whole(total: float) -> int:
-    return index(math.ceil(min(total, MAX_STEPS)))
+    return total if type(total) is Counted else index(math.ceil(min(total, MAX_STEPS)))
 
 
 class Training:

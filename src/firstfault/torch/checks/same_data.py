@@ -110,13 +110,15 @@ def _loaders_of(source: object) -> list[Any]:
 
 
 def _samples_of(loader: Any) -> list[Any]:
-    """Its first and last. A data set may keep files open that workers must not inherit."""
+    """One batch, from end to end. A data set may keep files open that workers must not inherit."""
+    size = loader.batch_size or 2
     with randomness.aside():
         draws.seed_all(0, 0, 0)
         probe = DataLoader(
             loader.dataset,
-            sampler=[0, len(loader.dataset) - 1],
-            collate_fn=list,
+            batch_size=None if loader.batch_sampler is None else size,
+            sampler=[at * len(loader.dataset) // size for at in range(size)],
+            collate_fn=loader.collate_fn,
             num_workers=min(loader.num_workers, 1),
             worker_init_fn=loader.worker_init_fn,
             multiprocessing_context=loader.multiprocessing_context,

@@ -52,14 +52,17 @@ class Updates:
         self._is_to_keep = False
         self._weights = np.empty(0)
 
-    def reduced(self, state: State, update: Update, is_saved: bool) -> None:
+    def reduced(
+        self, state: State, averaged: Sequence[torch.Tensor], update: Update, is_saved: bool
+    ) -> None:
         """The script's tensors hold the mean."""
         self._now, self._is_to_keep = None, is_saved
         if is_saved or self.expected:
-            parameters = state.parameters()
-            update.mean = sample([each.grad for each in parameters], with_norms=True).tobytes()
+            means = (each.grad for each in averaged if each.grad is not None)
+            dense = [each.coalesce().values() if each.is_sparse else each for each in means]
+            update.mean = sample(dense, with_norms=True).tobytes()
             self._now = update
-            self._weights = sample(parameters)
+            self._weights = sample(state.parameters())
 
     def applied(self, state: State) -> None:
         """At the block's end, before the step counts."""
@@ -71,7 +74,7 @@ class Updates:
         if (then := self.expected) is None:
             return
         is_same_step = (then.loop, then.step, then.shared) == (now.loop, now.step, now.shared)
-        if not (is_same_step and _apart(then.mean, now.mean) <= ALIKE):
+        if not (is_same_step and now.mean and _apart(then.mean, now.mean) <= ALIKE):
             self._conclude(f"the update of step {now.step} is unchecked, since its mean is another")
         elif _apart(then.change, now.change) > self._limit(then, now):
             self._differs(f"step {now.step} moves the weights otherwise")

@@ -426,7 +426,7 @@ class Loop:
         step.reduced, step.replica = True, self._runtime.replica
         drawn = {replica: each.randomness for replica, each in places.items() if each.randomness}
         update = Update(loop=course.loop, step=step.number, randomness=drawn, shared=step.shared)
-        self._updates.reduced(self._state, update, is_saved)
+        self._updates.reduced(self._state, average.offer.parameters, update, is_saved)
         course.note_own({replica: reports[replica].own for replica in used})
         course.shared_in = course.shared_in | dict.fromkeys(step.shared, step.number)
         course.shared_last = course.shared_last | step.shared

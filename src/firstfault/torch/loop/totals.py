@@ -1,7 +1,7 @@
 """The total that a new process's loop is to have, where its script works out another.
 
 A script that adds up its totals, as by `total += 20`, falls short by those of the phases that it
-has skipped. That is added to each later total.
+has skipped. That is added to each later total that the job has already reached.
 
 A rerun must tell `job.steps(job.step + 20)` from a script that asks for more steps on purpose.
 Both give a higher total than the checkpoint holds. Only the first adds its loop's old length to
@@ -9,7 +9,9 @@ Both give a higher total than the checkpoint holds. Only the first adds its loop
 is added to a copy cannot be seen, so a total that fits both readings is then refused.
 """
 
+import math
 from collections.abc import Callable
+from numbers import Real
 from operator import index
 from typing import Any
 
@@ -25,11 +27,26 @@ def _copying(plain: Callable[..., Any]) -> Any:
     return method
 
 
+class Counted(int):
+    """A sum with a `ResumedStep`, which an equal number from elsewhere is not."""
+
+    of: "ResumedStep"
+
+    def __add__(self, other: Any) -> Any:
+        self.of.is_copied = True
+        return index(self) + other
+
+    def __sub__(self, other: Any) -> Any:
+        return self + -other
+
+    def __reduce__(self) -> tuple[type, tuple[int]]:
+        return int, (index(self),)
+
+
 class ResumedStep(int):
-    """An `int` that notes what is added to it. All that is worked out from it is plain."""
+    """An `int` that notes what is added to it."""
 
     def __init__(self, _: int) -> None:
-        self._added: list[float] = []
         self._remaining: list[float] = []  # as in `total - job.step`, which may be added back
         self.is_copied = False
 
@@ -39,9 +56,10 @@ class ResumedStep(int):
     __reduce__ = _copying(lambda step: (int, (index(step),)))
 
     def __add__(self, other: Any) -> Any:
-        if isinstance(other, int | float) or hasattr(type(other), "is_integer"):
-            self._added.append(other)
-        return int(self) + other
+        if not isinstance(total := index(self) + other, Real) or total % 1:
+            return total
+        (counted := Counted(math.floor(total))).of = self
+        return counted
 
     __radd__ = __add__
 
@@ -55,8 +73,8 @@ class ResumedStep(int):
         step = index(self)
         if length in self._remaining:
             return False
-        if length in self._added:
-            return total <= step + length
+        if isinstance(total, Counted):
+            return total == step + length
         if self.is_copied and total == step + length:
             raise RefusalError(
                 f"this rerun resumes a loop of {length} steps at step {step}, and asks for "
@@ -76,23 +94,23 @@ class Totals:
         """Of the loop that the job is in. `step` is what `job.step` has given."""
         has_skipped = bool(course.earlier_total) and total < course.total
         is_added_up = has_skipped and total == course.total - (course.earlier_total or 0)
-        if is_added_up and is_rerun:
+        if is_added_up and is_rerun and total <= course.step:
             raise _falls_short(total, course.total)
-        if is_added_up:
+        if is_added_up and not is_rerun:
             self._skipped = course.total - total
-        elif has_skipped and not is_rerun:
+        elif is_added_up or (has_skipped and not is_rerun):
             self._unexplained = total, course.total
         if not is_rerun:
             return course.total
         if total > course.total and isinstance(step, ResumedStep):
             length = course.total - (course.counted_from or 0)
-            return course.total if step.has_counted(length, total) else total
-        return total
+            return course.total if step.has_counted(length, total) else index(total)
+        return index(total)
 
     def later(self, course: Course, total: int) -> int:
         if self._unexplained and total <= course.step:
             raise _falls_short(*self._unexplained)
-        return total + self._skipped
+        return index(total) + self._skipped * (total <= course.step)
 
 
 def _falls_short(total: int, wanted: int) -> RefusalError:

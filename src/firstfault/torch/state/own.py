@@ -30,6 +30,8 @@ class Own:
     def __init__(self, objects: Sequence[Any]) -> None:
         self.objects = objects
         self.streams = [each for each in objects if isinstance(each, Stream)]
+        for stream in self.streams:
+            stream.tracked = [each for each in objects if type(each) is torch.Generator]
         self._settable = [i for i, o in enumerate(objects) if type(o) in (torch.Generator, Counts)]
         self._bare = [
             index

@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, suppress
 from typing import Any, NamedTuple
 
+import torch
 from torch.utils.data import DataLoader
 
 from firstfault.torch.refusal import RefusalError
@@ -48,7 +49,9 @@ class Resuming:
         on_pass: Callable[[int], object],
         rereading: Callable[[], AbstractContextManager[object]],
         untouched: Untouched,
+        tracked: list[torch.Generator],
     ) -> None:
+        self._tracked = [(each, each.get_state()) for each in tracked]  # which are in place
         self._source, self._place, self._on_pass = source, place, on_pass
         self._rereading, self._ordering = rereading, Ordering(source)
         now = Untouched.of(source)
@@ -121,6 +124,8 @@ class Resuming:
             if way.draws_on or not is_first:
                 self._draw_as_then(now.place.read, kept)
             if is_there:
+                for generator, state in () if is_first else self._tracked:
+                    generator.set_state(state)
                 errors = max(place.errors, now.place.errors)
                 now.place = place._replace(errors=errors)
             with self._rereading():

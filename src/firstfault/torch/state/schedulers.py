@@ -1,9 +1,10 @@
 """Finds the hand-written schedulers that a script does not track, and their numbers.
 
-One is an object that holds a tracked optimizer, or its groups. If it also holds a model, it must
-have a `step` and no part of the job or its data, or it is a trainer, whose numbers are its own.
+One is an object that holds a tracked optimizer, or its groups. If it also holds a model, it may
+be a trainer, with numbers that are its replica's own. So only those count that it sets rates from.
 """
 
+import copy
 import gc
 from collections.abc import Sequence
 from types import FunctionType, MemberDescriptorType, ModuleType
@@ -40,13 +41,34 @@ def places(scheduler: object, optimizers: Sequence[Optimizer]) -> list[int]:
 
 
 def numbers(scheduler: object) -> dict[str, Any]:
-    found = _attributes(scheduler).items()
+    found = list(_attributes(scheduler).items())
+    if any(issubclass(type(value), torch.nn.Module) for _, value in found):
+        names = _names_behind_rates(type(scheduler))
+        found = [(name, value) for name, value in found if name in names and _is_a_number(value)]
     return {name: v.copy() if type(v) in (list, dict) else v for name, v in found if _is_plain(v)}
 
 
 def set_numbers(scheduler: object, values: dict[str, Any]) -> None:
+    """The script may read its lists and dicts by other names."""
     for name, value in values.items():
-        object.__setattr__(scheduler, name, value.copy() if type(value) in (list, dict) else value)
+        held = getattr(scheduler, name, None)
+        if type(held) is list and type(value) is list:
+            held[:] = value
+        elif type(held) is dict and type(value) is dict:
+            held.clear()
+            held.update(value)
+        else:
+            object.__setattr__(scheduler, name, copy.copy(value))
+
+
+def _names_behind_rates(kind: type) -> set[str]:
+    """Those in its methods that name an optimizer's groups and run no pass, and their helpers."""
+    members = (each for base in reversed(kind.__mro__) for each in vars(base).items())
+    methods = {name: set(f.__code__.co_names) for name, f in members if type(f) is FunctionType}
+    methods = {name: used for name, used in methods.items() if "backward" not in used}
+    setters = {name for name, used in methods.items() if "param_groups" in used}
+    names = {n for name, used in methods.items() if name in setters or used & setters for n in used}
+    return names.union(*(methods[name] for name in names & methods.keys()))
 
 
 def _is_one(each: object, optimizers: Sequence[Optimizer]) -> bool:
@@ -58,7 +80,7 @@ def _is_one(each: object, optimizers: Sequence[Optimizer]) -> bool:
     kinds = set(map(type, _attributes(each).values()))
     if any(issubclass(held, torch.nn.Module) for held in kinds):
         has_the_job = any(_is_ours(held) or issubclass(held, DataLoader) for held in kinds)
-        if has_the_job or not hasattr(kind, "step"):
+        if has_the_job or not _names_behind_rates(kind):
             return False
     return bool(places(each, optimizers))
 

@@ -49,6 +49,8 @@ class Stream:
         self.source, self._on_pass, self._number = source, on_pass or int, number
         self.is_checked, self._rereading = is_checked, rereading
         self._pass: Pass | None = None
+        self._is_unseeded = False  # before this attempt
+        self.tracked: list[torch.Generator] = []  # in `own=` beside it
         self._seeds: draws.Seeds = ()
         self._randomness: Randomness | None = None  # as its last read left them
         self._untouched = Untouched({}, {})
@@ -99,7 +101,8 @@ class Stream:
     # For `Own`.
 
     def open(self) -> None:
-        """Its seeds follow from the script's own, as that comes to its first attempt."""
+        """Its seeds follow from the script's own, as that first reads it or passes it by."""
+        self._is_unseeded = not self._seeds
         self.is_open, self.readers = True, []
         self._seeds = self._seeds or draws.seeds_now(self._number)
         self._settings = self._pass.ordering.settings() if self._pass else None
@@ -229,10 +232,13 @@ class Stream:
         if self._pass:
             item, place = self._pass.next(), self._pass.place
         elif place.read:
-            way = Resuming(source, place, self._on_pass, self._rereading, self._untouched)
+            way = Resuming(
+                source, place, self._on_pass, self._rereading, self._untouched, self.tracked
+            )
             self._pass, item = way.reach()
         if item is END:
-            self._seeds = self._seeds or draws.seeds_now(self._number)
+            if self._is_unseeded or not self._seeds:
+                self._seeds, self._is_unseeded = draws.seeds_now(self._number), False
             place = Place(
                 number=place.number + bool(place.read),
                 seeds=self._seeds,

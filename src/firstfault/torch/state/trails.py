@@ -5,6 +5,7 @@ Otherwise it is known by its whole numbers and its text, which are labels, keys 
 pixels and other measurements count only while those labels have been the same in every item.
 """
 
+import dataclasses
 from collections import deque
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
@@ -84,6 +85,8 @@ def _parts(value: Any, depth: int = MAX_DEPTH) -> Iterator[Any]:
         with suppress(OverflowError):
             yield msgspec.msgpack.encode(value).hex()
     elif depth:
+        if dataclasses.is_dataclass(value):  # which may have slots
+            value = [getattr(value, each.name, None) for each in dataclasses.fields(value)]
         if not isinstance(value, list | tuple):
             value = value if isinstance(value, Mapping) else getattr(value, "__dict__", {})
             value = [value[key] for key in sorted(value, key=str)]
