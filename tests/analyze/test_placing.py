@@ -138,6 +138,44 @@ def test_no_host_that_raised_is_said_not_to_be_to_blame(tmp_path):
     assert analyze(saved(tmp_path, files)).verdict.cleared == ()
 
 
+@pytest.mark.parametrize("rank", [None, 0])
+def test_a_retry_that_fails_before_any_step_does_not_hide_a_broken_gpu(tmp_path, rank):
+    files = logs({2: dies(ECC)}, stepping=[0])
+    files = {name: launched("08:59:00") + x + launched("09:11:05") for name, x in files.items()}
+    files[f"{HOSTS[0]}/train.log"] += raised("OSError: [Errno 98] Address already in use", rank)
+    outcome, hosts = judged(tmp_path, files)
+    assert BROKEN in hosts and (outcome == "ambiguous" or hosts == (BROKEN,))
+
+
+@pytest.mark.parametrize("others", [HOSTS, ()])
+def test_the_eviction_that_broke_the_job_counts_though_its_pod_has_a_successor(tmp_path, others):
+    events = [f"13m  Normal  Started  pod/{host}  Up" for host in others]
+    events += [
+        f"11m  Warning  Evicted  pod/{BROKEN}  Low",
+        f"9s  Normal  Scheduled  pod/{BROKEN}  On",
+    ]
+    files = logs({}) | {"events.txt": events}
+    del files[f"{BROKEN}/train.log"]
+    assert judged(tmp_path, files) == CULPRIT
+
+
+def test_containers_that_have_only_begun_do_not_hide_those_before(tmp_path):
+    before = logs({2: dies(ECC)}, stepping=[])
+    files = {name.replace("train", "previous"): lines for name, lines in before.items()}
+    assert judged(tmp_path, files | dict.fromkeys(before, launched("09:11:05"))) == CULPRIT
+
+
+def test_witnesses_that_had_joined_the_job_are_no_latecomers(tmp_path):
+    said = "NCCL WARN socketStartConnect: Connect to 10.9.0.3<4> failed : No route to host"
+    undated = [line.partition("| ")[2] for line in steps()]
+    files = logs(
+        {0: undated + raised("RuntimeError: Connection reset by peer", 0), 2: []},
+        lambda place: [nccl(place, 0, said)],
+        stepping=[],
+    )
+    assert judged(tmp_path, files) == CULPRIT
+
+
 # ---- forms
 
 

@@ -45,6 +45,8 @@ class Accusers:
             return []
         if any(s.steps or s.first(TIMED_OUT) for host in accusers for s in stories.on_host[host]):
             return []
+        if any("joined" in line.fields and line.who.host in accusers for line in self._lines):
+            return []
         if not stories.steps_are_dated:  # a job that has stepped had made its connections
             return sorted(accusers) if self._has_trained else []
         starts = (x for x in self._lines if x.kind in ("launched", "started"))

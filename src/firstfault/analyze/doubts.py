@@ -66,6 +66,7 @@ class _Doubts:
     def __init__(self, evidence: Evidence, identities: Identities) -> None:
         self._stories, self._cited, self._identities = evidence.stories, evidence.faults, identities
         self._storage = {r.host: r for r in evidence.noted if r.line.kind == "storage_lost"}
+        self._unanswered = [r for r in evidence.noted if r.line in self._stories.maybe_past]
         self._hosts_with: dict[str, set[str]] = defaultdict(set)  # by kind
         for record in evidence.faults.values():
             self._hosts_with[record.line.kind].add(record.host)
@@ -99,6 +100,12 @@ class _Doubts:
         if finding.rule == "unproven_record":
             yield from self._waited_for(finding.hosts)
         yield from self._of_another_start(finding.hosts)
+        broken = [record for record in self._unanswered if record.host not in finding.hosts]
+        if broken and any(story.steps for story in self._stories.all.values()):
+            hosts = tuple(dict.fromkeys(record.host for record in broken))
+            because = f"the job has taken no step since an error of hardware on {name_hosts(hosts)}"
+            link = Link("record", hosts[0], broken[0].line.quoted)
+            yield _Doubt("ambiguous", because, "Test that host first.", hosts, link)
 
     def _waited_for(self, hosts: Sequence[str]) -> Iterator[_Doubt]:
         """A lead that may have ended a wait points as much at a host whose log just stops."""

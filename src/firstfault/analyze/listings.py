@@ -9,6 +9,7 @@ import re
 from collections import defaultdict
 from collections.abc import Sequence
 from math import inf
+from statistics import median
 
 from msgspec.structs import replace
 
@@ -18,6 +19,7 @@ from firstfault.analyze.identities import Identities, Line
 from firstfault.analyze.jobfile import JobFile
 from firstfault.analyze.layout import UNNAMED
 from firstfault.analyze.logfile import RIDDEN_OUT_STEPS, Note
+from firstfault.analyze.stories import BLOCKED
 from firstfault.analyze.who import Who
 
 _AGE = re.compile(r"(\d+)([dhms])")
@@ -64,6 +66,9 @@ class _Job:
         hosts = {*layout.by_host, *(line.who.host for line in own)}
         self._hosts = {host for host in hosts if host and not host.startswith(UNNAMED)}
         self._addresses = {line.text("address") for line in lines} - {""}
+        self._waited = {line.who.host for line in own if line.kind in BLOCKED}
+        joined = (x for x in own if x.kind in ("progress", "started") or x.note.is_exit)
+        self._took_part = self._waited.union(line.who.host for line in joined)
         self._peers = {line.text("peer") for line in own}
         files = [log.path for log in collected.logs if log.notes and not log.is_a_kernels]
         files += [each.path for each in collected.skipped if each.why == EMPTY]
@@ -89,7 +94,8 @@ class _Job:
     def has(self, host: str, row: Note) -> bool | None:
         """Whether a row about this host is of the job's last start. None if nothing shows."""
         fields = row.reading.fields
-        if (_age_s(row) or 0) > self._started_s[host]:
+        age_s = _age_s(row) or 0
+        if age_s > self._started_s.get(host, inf) and not self._ran_through(host, age_s):
             return False  # a job's pods keep their names
         if fields.get("job") in self._numbers or self._ran_on(host) or self._is_unseen:
             return True
@@ -101,6 +107,13 @@ class _Job:
             is_known = self._addresses or any(map(paths.ADDRESS.fullmatch, self._hosts))
             return False if self._is_complete and is_known else None
         return False if self._is_complete or ("job" in fields and self._numbers) else None
+
+    def _ran_through(self, pod: str, age_s: int) -> bool:
+        """Whether the other pods began before this one's event. Their own may have expired."""
+        others = [s for each, s in self._started_s.items() if each != pod and self._ran_on(each)]
+        if others:
+            return median(others) > age_s
+        return bool(self._waited) and pod not in self._took_part
 
     def _has_the_pod(self, pod: str) -> bool | None:
         """Its programs may print another name: its node's, or its own with no random end."""

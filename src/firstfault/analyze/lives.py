@@ -73,8 +73,8 @@ def _ended_together(end: Line, other: Line | None, own: Sequence[Line]) -> bool:
 def _before_a_launch(lines: Sequence[Line]) -> set[Line]:
     """What was logged before torchrun itself began again, if that start has a story of its own.
 
-    It has if it stepped, or if most hosts took part and one had a fault. Otherwise it is only the
-    sequel to the failure before it.
+    It has if it stepped, or if most hosts took part and a rank had a fault. Otherwise it is only
+    the sequel to the failure before it.
     """
     launches = [line for line in lines if line.kind == "launched"]
     again = [x for x in launches if x.note.repeats > 1 and (x.who.host or "again" in x.fields)]
@@ -87,12 +87,16 @@ def _before_a_launch(lines: Sequence[Line]) -> set[Line]:
     went_on = (
         launch.note.repeats
         for launch, own in of.items()
-        if any(_precedes(launch, x) for x in own if x.kind == "progress" or x.role in telling)
+        if any(_precedes(launch, x) for x in own if _tells(x, telling))
     )
     count = max(went_on, default=0)
     past = [launch for launch in of if launch.note.repeats <= count]
     found = {line for launch in past for line in of[launch] if _precedes(line, launch)}
     return found.union(_in_other_files(past, lines))
+
+
+def _tells(line: Line, roles: Sequence[str]) -> bool:
+    return line.kind == "progress" or (line.role in roles and line.who.is_a_process)
 
 
 def _in_other_files(launches: Sequence[Line], lines: Sequence[Line]) -> Iterator[Line]:

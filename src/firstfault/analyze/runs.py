@@ -176,7 +176,8 @@ def _keep_latest_containers(collected: Collected) -> None:
     earlier = {old.path for old, _ in pairs if last and not _ran_with(old, *last)}
     if not any(_has(log, "progress") for log in collected.logs):
         restarted = {names.of_file(old.path) for old, _ in pairs}
-        if restarted >= {host for host, _ in by_host}:
+        has_failed = any(x.reading.role != "benign" for _, new in pairs for x in new.notes)
+        if has_failed and restarted >= {host for host, _ in by_host}:
             earlier = {old.path for old, _ in pairs}
     _leave_out(collected, earlier)
 

@@ -147,7 +147,7 @@ class Stories:
         errors = [line for line in errors if not _lists_itself(line)]
         past = lives.outlived(identities.lines, self.layout)
         # With no step since, a broken device may be why each later start failed too.
-        has_stepped = any(story.steps for story in self.all.values())
+        has_stepped = any(x.kind == "progress" and x not in past for x in identities.lines)
         self.maybe_past = set() if has_stepped else set(filter(_is_record, past))
         self._outlived = self.clocks.outlived(
             [x for x in errors if not (_is_record(x) and x.stamp)]
