@@ -456,7 +456,7 @@ def test_a_rank_that_timed_out_on_an_open_path_is_a_root(scene, waited_s, open_s
 def test_a_host_that_woke_too_late_is_blamed_if_more_than_its_agent_was_away(scene):
     scene.report(2, dp(0), still_s=2.0, outage=Outage("paused", 9.0))
     scene.report(3, recv(2, 3), state="failed", noticed=True)
-    assert scene.answer() != ("attributed", "h2")
+    assert scene.answer() in (None, ("unattributed",))
     scene.report(
         3, recv(2, 3), state="failed", noticed=True, probes={"h2": ("answered", 2.0, True)}
     )

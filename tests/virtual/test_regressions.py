@@ -1,13 +1,14 @@
 """Failures that the fuzzer found. Each file under regressions/ says what went wrong in `about`."""
 
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
 from firstfault.attribution import controls
 from firstfault.config.loading import read_toml, validate
 from firstfault.recovery import retries
-from firstfault.sim.checker.deadline import DEADLINE_S
+from firstfault.sim.checker.deadline import DEADLINE_S, delays_s
 from firstfault.sim.checker.run import Run
 from firstfault.sim.checker.stops import only_the_stopped_are_dropped
 from firstfault.sim.fuzz.trial import score
@@ -94,11 +95,17 @@ def test_a_one_host_replica_that_hangs_while_it_heals_is_not_restarted_for_ever(
 
 
 @pytest.mark.parametrize("path", sorted(REGRESSIONS.glob("*.toml")), ids=lambda path: path.stem)
-def test_a_drawn_run_that_once_failed(path):
+def test_a_drawn_run_that_once_failed(path, monkeypatch):
+    monkeypatch.setattr("firstfault.sim.fuzz.trial.delays_s", timed := Mock(wraps=delays_s))
     result = score("attribution", path.stem, read_toml(path))
     if path.stem in NAMED_LATE_S:
         assert [text.partition(":")[0] for text in result.violations] == ["deadline"]
         assert DEADLINE_S < result.slowest_s <= NAMED_LATE_S[path.stem]
+        (played,) = timed.call_args.args
+        late = next(played.faults[name] for name, s in delays_s(played) if s > DEADLINE_S)
+        first_s = next(each.at_s for each in played.judgements if each.at_s >= late.at_s)
+        first_pass_s = played.scenario.timing.step_s * (late.fault.on == "launch")
+        assert first_s - late.at_s <= DEADLINE_S + first_pass_s  # its stall has some verdict
         pytest.xfail("a known issue")
     assert result.violations == []
 
