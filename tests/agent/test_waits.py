@@ -132,9 +132,29 @@ def test_a_rank_within_its_allowance_is_looked_at_for_when_a_coordinator_asks():
     assert blocked(driver) == [("file", "/data/shard-7"), ("unknown", "")]
 
 
-@pytest.mark.parametrize("statement", ["time.sleep(600)", "threading.Event().wait()"])
-def test_a_process_that_never_runs_is_seen_not_to(tmp_path, statement):
+@pytest.mark.parametrize(
+    ("statement", "file"),
+    [
+        ("threading.Event().wait()", "threading.py"),
+        (
+            "import subprocess; subprocess.run(['sleep', '600'], capture_output=True)",
+            "selectors.py",
+        ),
+    ],
+)
+def test_a_wait_for_a_thread_or_a_child_is_no_dormancy(tmp_path, monkeypatch, statement, file):
+    monkeypatch.setattr(WaitReader, "_unwoken_s", lambda *_: 45.0)
     with blocked_in(statement, tmp_path) as rank:
+        assert until(
+            lambda: (
+                (wait := WaitReader(rank.pid).read()).unwoken_s == 0
+                and file in "".join(wait.stack[:1])
+            )
+        )
+
+
+def test_a_process_that_never_runs_is_seen_not_to(tmp_path):
+    with blocked_in("time.sleep(600)", tmp_path) as rank:
         reader = WaitReader(rank.pid)
         assert until(lambda: reader.read().unwoken_s > 0.2)
         rank.send_signal(signal.SIGSTOP)  # which wakes it

@@ -81,11 +81,14 @@ def test_a_pause_beside_a_noted_record_may_still_end():
     assert (finding.claim, finding.may_resume) == ("fault", True)
 
 
-@pytest.mark.parametrize(("other", "named"), [("unknown", ("h1",)), ("thread", ()), ("file", ())])
+@pytest.mark.parametrize(
+    ("other", "named"), [("unknown", ("h1",)), ("thread", ()), ("file", ()), ("polls", ())]
+)
 def test_a_wait_for_a_file_does_not_excuse_a_neighbours_hang(other, named):
     scene = Scene()
     scene.job = replace(scene.job, ranks_per_host=2, hosts=scene.job.hosts[:3])
     hung, waits = {"rank": 2, "blocked_on": other}, {"rank": 3, "blocked_on": "file", "still_s": 7}
+    hung = {"rank": 2, "polls": True} if other == "polls" else hung
     edit_positions(scene, scene.report(1, enqueued=2), hung, waits)
     for place in (0, 2):
         twins = ({"rank": 2 * place + stage, "pending": (dp(stage),)} for stage in (0, 1))

@@ -53,10 +53,12 @@ def idle_ranks(case: Case) -> Results:
 
 
 def _unexcused(idle: Sequence[Position]) -> list[Position]:
-    """A wait for a file, a key or data excuses that rank, and any whose thread may share it."""
+    """A wait for a file, a key or data excuses that rank, and any that may share or poll for it."""
     if not any(map(waits_beyond_its_host, idle)):
         return list(idle)
-    return [p for p in idle if not (waits_beyond_its_host(p) or p.blocked_on == "thread")]
+    return [
+        p for p in idle if not (waits_beyond_its_host(p) or p.blocked_on == "thread" or p.polls)
+    ]
 
 
 def _may_lack_a_message(case: Case, at: Position, unreachable: set[str]) -> bool:

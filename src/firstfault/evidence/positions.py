@@ -96,6 +96,7 @@ class Position(Struct, frozen=True, array_like=True, gc=False):
     exiting: bool = False  # it has `crashed` by an exception, and its process has yet to end
     # Its main thread has not run for the stall limit, behind an undeclared allowance or a thread.
     dormant: bool = False
+    polls: bool = False  # its main thread keeps waking, though it makes no move
 
 
 class Probe(Struct, frozen=True, array_like=True, gc=False):

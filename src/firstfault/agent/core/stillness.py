@@ -200,7 +200,8 @@ class Stillness:
     def _position(self, process: Process, now_s: float) -> Position:
         at, rhythm = process.progress, self._rhythm(process, now_s)
         still_s = self.still_s(process, now_s)
-        woken = None
+        wait, woken = process.wait, None
+        polls = wait.on == "unknown" and bool(wait.stack) and wait.unwoken_s < still_s / 4
         if process.suspension:
             lasted_s, ended_at_s = process.suspension
             woken = Pause(0, 0, lasted_s, ago_s=now_s - ended_at_s)
@@ -214,7 +215,7 @@ class Stillness:
             at.warming_up, process.loaded_s, process.failed_after_s, at.suspended, woken,
             at.in_thread, process.wait.on, process.wait.name,
             self.main_still_s(process, now_s), process.has_raised and not process.ended,
-            process.is_dormant,
+            process.is_dormant, polls,
         )  # fmt: skip
 
 

@@ -44,7 +44,13 @@ _OF_FILES = (
     "lock_inode_wait", "rpc_wait_bit", "request_wait_answer",
 )  # fmt: skip
 _OF_THREADS = ("threading.py", "queue.py")
-_OF_THE_LIBRARY = ("firstfault/torch/", "firstfault/rank/", "concurrent/futures/")
+_FOR_OTHERS = (
+    "firstfault/torch/",
+    "firstfault/rank/",
+    "subprocess.py",
+    "selectors.py",
+    "multiprocessing/",
+)
 _LOADER, _OF_CUDA = "torch/utils/data/dataloader.py", "torch/cuda/"
 
 
@@ -69,7 +75,7 @@ class WaitReader:
         frames = self._stack[1]
         found = _in_python(pid, frames) or _in_the_kernel(pid)
         unwoken_s = self._unwoken_s(pid)
-        is_its_own = found.on in ("unknown", "thread") and _is_in_the_script(frames)
+        is_its_own = found.on == "unknown" and _is_in_the_script(frames)
         return Wait(found.on, found.name, render(frames), unwoken_s if is_its_own else 0.0)
 
     def _unwoken_s(self, pid: int) -> float:
@@ -92,10 +98,9 @@ class WaitReader:
 
 
 def _is_in_the_script(frames: Sequence[Frame]) -> bool:
-    """The library's own waits are for other ranks, or for storage."""
-    files = (each.filename for each in frames if os.path.basename(each.filename) not in _OF_THREADS)
-    innermost = next(files, "")
-    return bool(innermost) and not any(part in innermost for part in _OF_THE_LIBRARY)
+    """The library waits for other ranks or storage, and these modules for work done elsewhere."""
+    innermost = frames[0].filename if frames else ""
+    return bool(innermost) and not any(part in innermost for part in _FOR_OTHERS)
 
 
 def _in_python(pid: int, frames: Sequence[Frame]) -> Wait | None:
