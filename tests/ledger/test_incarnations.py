@@ -65,8 +65,8 @@ def test_it_keeps_its_ledger_for_as_long_as_a_majority_may_share_it():
     cluster.run(3)
     assert not any(node.is_superseded for node in cluster.nodes.values())
     assert "history --data-dir" in quorum(cluster, "c1").waiting_for
-    cluster.run(2)
-    assert superseded_in(cluster) == ["c0"]
+    cluster.run(60)
+    assert not superseded_in(cluster), "a member that is silent may hold either history"
 
 
 def superseded_in(cluster):

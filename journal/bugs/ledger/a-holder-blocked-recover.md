@@ -15,5 +15,8 @@ absent, so `recover` is offered.
 of a restored majority throw its ledger aside as it restarted. So it yields only once no majority can still share its
 history.
 
+The second draft counted a silent peer as one that does not share it. An independent model tester (ledger-m1) then paused one of
+a restored majority beside a former disk, and both gave up their ledgers. Now a majority must be heard, each with another history.
+
 **Test.** `test_it_yields_to_a_majority_that_has_restarted_and_waits_for_it` and
 `test_a_majority_that_restarts_does_not_yield_to_one_former_disk` in `tests/ledger/test_incarnations.py`.

@@ -240,7 +240,7 @@ class Ledger:
         """Whether another history is this ledger's own, as a `recover` went on with it.
 
         It must have a `recover` that this one lacks. A quorum then shows that the operator chose
-        it. So does its having all of this one's too, once no majority can still hold this one.
+        it. So does its having all of this one's too, once a majority is heard with another.
         """
         memory, ping = self.member.memory, envelope.body
         if not isinstance(ping, m.PeerPing) or self.has_quorum(now_s):
@@ -251,9 +251,9 @@ class Ledger:
         has_quorum = bool(ping.incarnation)
         if envelope.origin != memory.origin:  # unless one began on empty disks, they are unrelated
             return has_quorum and any(opening.slot == 1 for opening in ours + theirs)
-        gone = {peer for peer, seen in self._seen.items() if seen.ping.trouble == STRANGER}
-        left = len(self._members.names) - len(gone.union(self.member.misses))
-        return has_quorum or (theirs[: len(ours)] == ours and left < self._members.majority)
+        heard = (seen.ping for seen in self._seen.values() if seen.is_heard(now_s))
+        strangers = sum(each.trouble == STRANGER for each in heard)  # a silent peer proves nothing
+        return has_quorum or (theirs[: len(ours)] == ours and strangers >= self._members.majority)
 
     def _run(self, now_s: float) -> None:
         self._seen.run(now_s)
