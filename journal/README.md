@@ -114,6 +114,7 @@ guesses. An entry describes the code as it was when the entry was written, so it
 - [Searches, batches and finer figures](searches-and-batches.md)
 - [Checks that changed with the fixes](checks-that-changed-with-the-fixes.md)
 - [Running the tests of real processes side by side](tests-side-by-side.md)
+- [Checks that changed for 0.3.0](checks-that-changed-for-0.3.0.md)
 - [Making CI steady](steady-ci.md)
 - [Putting the simulator's checks back](strict-checks-again.md)
 - [Work that is kept only in history](work-that-is-kept-in-history.md)

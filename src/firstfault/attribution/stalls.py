@@ -367,11 +367,13 @@ def past_stalls(case: Case) -> Results:
     """A host that was out for longer than the time-out broke the job, even if it is back."""
     facts = case.facts
     limit_s = facts.timing.collective_timeout_s
+    ruled = (each for each in facts.bundle.ruled if each.outcome == "attributed")
+    named = {host for each in ruled for host in each.hosts}
     outages = {
         host: snapshot.outage
         for host, snapshot in facts.snapshots.items()
         if snapshot.outage and snapshot.outage.lasted_s >= limit_s
-        if snapshot.outage.kind != "paused" or _kernel_was_away(case, host)
+        if snapshot.outage.kind != "paused" or host in named or _kernel_was_away(case, host)
     }
     if sum(outage.kind == "hang" for outage in outages.values()) > 1:  # a shared stall, now over
         outages = {host: outage for host, outage in outages.items() if outage.kind != "hang"}

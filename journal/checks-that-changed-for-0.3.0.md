@@ -1,0 +1,21 @@
+# Checks that changed for 0.3.0, and who read them
+
+Five independent model testers, who wrote none of the changes, each read those of one area: the launcher, the pool, the ledger, PyTorch,
+and the rules with `analyze`. The pool's developer also read the audit's. They judged most as strict or stricter. These are the rest.
+
+| Change | The reader's finding | What followed |
+|---|---|---|
+| A new file of tests took the name of an old one | Eight cases of the waiter's log rotation were lost | Restored |
+| The audit's `scope` and `aside`, after three false alarms | They excused a root that had not moved, and an origin that had been cleared | Tightened, and read again |
+| The audit was to accept a diagnosis where it wants a verdict for a repeated post | More lenient, with another workload | Left out, so the full audit still fails on that open bug |
+| Two bug scripts got a long diagnosis, and a flood a declared section | Each left out the default path | Put back |
+| The late regressions became expected failures | They no longer needed any verdict within 60 s | That is asserted again |
+| `Site.ask` waits for a confirmed answer | What it returns is stricter, but a wrong stale answer is no longer seen | Kept. A stale answer may be old by the API's own terms |
+| Scenarios run one to a lane, launchers have their own sessions, and one DDP script imports early | The same assertions, under less chance load | Kept. See [steady CI](steady-ci.md) |
+| The breaker's test no longer fixes the order of spares | As strict on the breaker | Kept. That order was a race |
+| Two slips of numbers claim `origin`, and no longer `fault` | A weaker claim, with the swap now asserted | Kept. A sound script can leave that evidence |
+| Generated loops may repeat a batch in the step after each checkpoint | That bound cannot fail if every step saves | Kept, and still to be tightened |
+| NaN in most replicas holds no step only with a scaler. Merely building a default sampler is not refused, and a smaller optimizer is not regrouped | Each follows a change in the product | Kept |
+| A host that reports its own pause is named only if a probe missed it | The old scene no longer names it | Kept. It is a known issue |
+
+Nobody read the few changes that answered these readings, except the audit's, nor the cue of the kill in `tests/bugs/loops/reading.py`.
