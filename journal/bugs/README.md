@@ -81,6 +81,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A host's clock settled a dead path](analyze/a-clock-settled-a-dead-path.md)
 - [A kernel log's zone cannot be seen](analyze/a-kernel-logs-zone-cannot-be-seen.md)
 - [A late kill got its victim convicted](analyze/a-kill-that-was-reported-late.md)
+- [A later start hid the failure before it](analyze/a-later-start-hid-the-failure.md)
 - [A log folder that two jobs used](analyze/a-log-dir-that-two-jobs-used.md)
 - [A log that could not be read convicted its host](analyze/a-log-that-shows-nothing.md)
 - [A log that is full of NUL bytes was read as noise](analyze/a-log-full-of-nuls.md)
@@ -732,6 +733,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A held verdict hid a later fatal record](verdicts/a-record-behind-a-held-verdict.md)
 - [A host that fell silent later hid a rank that was stuck in an operation](verdicts/a-later-silence-hid-a-stuck-rank.md)
 - [A host that was cut off returned to the pool at once](verdicts/a-cut-off-host-that-came-back-at-once.md)
+- [A host was named for a rank that polled for its neighbour's file](verdicts/a-neighbour-that-polls.md)
 - [A hung host that then went dark was named late](verdicts/a-hang-and-then-darkness.md)
 - [A hung rank was not named if its neighbour waited for its lock](verdicts/a-neighbours-wait-hid-a-hang.md)
 - [A joiner that was slow to load the state was named as hung](verdicts/a-slow-load-was-named-as-hung.md)
@@ -740,6 +742,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A lone pipeline's first stage is named once its wait for data times out](verdicts/a-loader-past-the-time-out.md)
 - [A long outage of the whole network was still blamed on hosts](verdicts/an-outage-that-outlasted-its-probes.md)
 - [A mismatch that followed its rank convicted one spare after another](verdicts/a-mismatch-that-followed-its-rank.md)
+- [A named host woke, and its failure got a second verdict that named nobody](verdicts/a-named-host-woke-to-a-second-verdict.md)
 - [A node whose `run` command stalled was named as silent](verdicts/a-stalled-run-had-no-stand-in.md)
 - [A noted record turned a wait for a file into a fault](verdicts/a-note-and-a-wait-for-a-file.md)
 - [A one-host replacement that hangs as it starts is named late](verdicts/replacement-that-hangs-as-it-starts.md)
@@ -786,6 +789,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [An unused port convicted a host when a peer's report was late](verdicts/an-unused-port-and-a-late-report.md)
 - [An unused port made a short flap look long](verdicts/an-unused-port-aged-a-flap.md)
 - [An unused port makes a sound replica sit out](verdicts/an-unused-port-dropped-a-replica.md)
+- [An upload in a thread or a child was taken for a hang](verdicts/an-upload-was-dormant.md)
 - [Checks that had been eased](verdicts/checks-that-had-been-eased.md)
 - [Failures of new processes counted as repeats, however much had been trained between](verdicts/start-up-failures-far-apart.md)
 - [GPUs that failed alike were called the job's error, 3 ms before the cause told](verdicts/the-cause-was-the-last-to-die.md)
