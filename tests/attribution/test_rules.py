@@ -9,7 +9,6 @@ from firstfault import records
 from firstfault.attribution import bundle as bundles
 from firstfault.attribution.bundle import Ruled
 from firstfault.attribution.case import Case
-from firstfault.attribution.facts import Facts
 from firstfault.attribution.rules import attribute, examine
 from firstfault.attribution.stalls import past_stalls
 from firstfault.attribution.verdict import Failure, to_json
@@ -473,8 +472,15 @@ def test_a_named_host_that_wakes_still_explains_why_its_peers_gave_up(scene):
     named = Ruled(
         incident=1, outcome="attributed", hosts=("h2",), rule="silent_host", may_resume=True
     )
-    case = Case(Facts(scene.bundle(ruled=(named,))))
+    case = Case(scene.bundle(ruled=(named,)))
     assert [draft.hosts for draft in past_stalls(case)] == [("h2",)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a starved agent reports the same")
+def test_a_host_that_was_frozen_while_nobody_probed_it_is_named(scene):
+    scene.report(2, dp(0), still_s=2.0, outage=Outage("paused", 9.0))
+    scene.report(3, recv(2, 3), state="failed", noticed=True)
+    assert scene.answer() == ("attributed", "h2")
 
 
 def test_the_odd_operation_out_is_blamed(scene):

@@ -34,8 +34,10 @@ class BugShown(AssertionError):
 
 
 # Not strict, since some of these bugs are races.
+_FAILS = pytest.mark.xfail(raises=BugShown, reason="a known issue")
 MARKS = {
-    "open": [pytest.mark.in_ci, pytest.mark.xfail(raises=BugShown, reason="a known issue")],
+    "open": [pytest.mark.in_ci, _FAILS],
+    "known": [_FAILS],
     "only": [pytest.mark.in_ci],
     "fixed": [],
 }
