@@ -18,4 +18,5 @@ and the rules with `analyze`. The pool's developer also read the audit's. They j
 | NaN in most replicas holds no step only with a scaler. Merely building a default sampler is not refused, and a smaller optimizer is not regrouped | Each follows a change in the product | Kept |
 | A host that reports its own pause is named only if a probe missed it | The old scene no longer names it | Kept. It is a known issue |
 
-Nobody read the few changes that answered these readings, except the audit's, nor the cue of the kill in `tests/bugs/loops/reading.py`.
+Nobody read the few changes that answered these readings, except the audit's. The maintainer read two later ones as being as strict:
+`longer_stranger.py` also accepts a coordinator that has rejoined with all its records shown, and UTF-16 with no mark now names nobody.

@@ -19,7 +19,7 @@ for step in job.steps(10_000):
         samples = [int(each) for each in read(batches)]
         sum(loss_of(model, each) for each in samples).backward()
         time.sleep(0.05)
-        if job.replica == 1 and step.number >= int(os.environ["AT"]) and once("kill"):
+        if job.replica == 1 and step.number == int(os.environ["AT"]) and once("kill"):
             kill()
     if step.committed:
         if job.replica in step.members:
