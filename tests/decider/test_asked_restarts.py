@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from firstfault.wire.messages import WHOLE_JOB
 from tests.decider.site import Site
 
 WHY = "its loader moved in an attempt that was dropped"
@@ -9,6 +10,7 @@ WHY = "its loader moved in an attempt that was dropped"
 
 class Asking(Site):
     asking = frozenset()  # replicas, each with its generation
+    why = WHY
 
     def ask_again(self, *replicas):
         self.asking = {(each, self.state.view.generation(each)) for each in replicas}
@@ -19,7 +21,7 @@ class Asking(Site):
     def _beat(self, host):
         beat = super()._beat(host)
         asks = (
-            replace(d, restart=WHY * ((d.replica, d.generation) in self.asking))
+            replace(d, restart=self.why * ((d.replica, d.generation) in self.asking))
             for d in beat.duties
         )
         return replace(beat, duties=tuple(asks))
@@ -41,3 +43,10 @@ def test_if_all_ask_the_job_restarts_whole_and_uses_up_no_restart():
     site.ask_again(0, 1, 2)
     assert [plan.scope for plan in site.state.plans] == ["full"]
     assert site.state.running and site.state.restarts == 0
+
+
+def test_one_replica_that_asks_for_the_whole_job_gets_one_full_restart():
+    site = Asking.training()
+    site.why = f"this is a rehearsal, and {WHOLE_JOB}"
+    site.ask_again(1)
+    assert [plan.scope for plan in site.state.plans] == ["full"]

@@ -25,7 +25,7 @@ from firstfault.recovery.sit_out.comebacks import Comebacks
 from firstfault.recovery.state import JobState
 from firstfault.recovery.supplies import Supplies, being_checked, is_unfit
 from firstfault.recovery.unstarted import Unstarted
-from firstfault.wire.messages import Heartbeat
+from firstfault.wire.messages import WHOLE_JOB, Heartbeat
 
 CHECKPOINT_EVERY_S = 2.0  # at most. Ranks prune only what such a record has superseded
 # In one view. A host's ranks may be a step apart, and a joiner may stand by for another.
@@ -216,6 +216,8 @@ class Upkeep:
             return None
         reason = "; ".join(dict.fromkeys(self._restarts.values()))
         replicas = {replica for replica, _ in self._restarts}
+        if any(why.endswith(WHOLE_JOB) for why in self._restarts.values()):
+            replicas = set(range(state.job.dp))
         plan = Planner(state, self._supplies.at(now), {}).for_script(replicas, reason)
         self.waiting_for = str(plan) if isinstance(plan, Hold) else self.waiting_for
         return records.Replan(plan) if isinstance(plan, records.Plan) else None

@@ -52,6 +52,9 @@ class Lull(Struct, frozen=True, array_like=True, gc=False):
     lasted_s: float
 
 
+WHOLE_JOB = "the whole job is to restart"  # how a `Duty.restart` ends that speaks for every replica
+
+
 class Duty(Struct, frozen=True, array_like=True, gc=False):
     """A host's part in one replica."""
 

@@ -77,7 +77,8 @@ class SameItems:
         if all(shards := [self._shard_of(each) for each in sources]):
             orders = (dataloaders.sampler_of(_loaders_of(each)[0]) for each in sources)
             is_default = all(each in SameData.defaults for each in orders)
-            return (b"default " if is_default else b"shards ") + b"".join(shards)
+            if is_default or not asked_for_batch:
+                return (b"default " if is_default else b"shards ") + b"".join(shards)
         if asked_for_batch or len(own.streams) < len(own.objects):
             return b""
         return b"items " + trails.of_all([each.taken() for each in own.streams])

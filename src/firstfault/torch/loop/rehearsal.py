@@ -31,6 +31,7 @@ from firstfault.torch.loop.step import Step
 from firstfault.torch.loop.steps import Loop
 from firstfault.torch.refusal import RefusalError
 from firstfault.torch.transport.runtime import LOOK_S, Runtime
+from firstfault.wire.messages import WHOLE_JOB
 
 
 class Rehearsal:
@@ -84,15 +85,17 @@ class Rehearsal:
         runtime, replica = self._runtime, self._runtime.replica
         if at == KILL_AT and replica == runtime.job.dp - 1:
             fault = f"replica {replica} was killed at step {number}"
+            why = "this is a rehearsal"
         elif at == RESTART_AT:
             fault = f"the whole job was restarted at step {number}"
+            why = f"this is a rehearsal, and {WHOLE_JOB}"
         else:
             return
-        if runtime.shard == 0 and self._scratch.is_first(f"fault-{number}-{replica}"):
+        if runtime.shard == 0 and self._scratch.is_first(f"fault-{number}"):
             if at == RESTART_AT:
                 self._await_checkpoint(number - at + CHECKPOINT_STEPS)
             self._scratch.note(Event.FAULT, fault)
-            runtime.restart("this is a rehearsal")
+            runtime.restart(why)
 
     def _await_checkpoint(self, step: int) -> None:
         self._checkpoints.wait()
