@@ -1,6 +1,6 @@
 # A failure to reach an address convicted its host
 
-**Found by.** An independent model tester (reports-12 to reports-17).
+**Found by.** An independent model tester (reports-12, reports-13, reports-14, reports-15, reports-16, reports-17).
 
 **How it showed.** The master was named when a name server was down, when every host had one address, and when a
 restarted pod could not rejoin. A live host was named for a dead one behind its NAT.

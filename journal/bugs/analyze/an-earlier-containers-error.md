@@ -1,6 +1,6 @@
 # An earlier container's error was judged
 
-**Found by.** An independent model tester (reports-9 to reports-11).
+**Found by.** An independent model tester (reports-9, reports-10, reports-11).
 
 **How it showed.** The pods restarted within 15 s and trained on. The old exception's host was named for a later hang.
 

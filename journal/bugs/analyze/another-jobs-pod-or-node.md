@@ -1,6 +1,6 @@
 # Another job's pod or node was blamed
 
-**Found by.** An independent model tester (reports-1 to reports-6).
+**Found by.** An independent model tester (reports-1, reports-2, reports-3, reports-4, reports-5, reports-6).
 
 **How it showed.** A three-day-old `OOMKilled` pod in `kubectl get pods` was named alone, and the rank that raised was
 dropped as its victim. Events, slurmctld.log and Ray's notices added strangers to the culprit.

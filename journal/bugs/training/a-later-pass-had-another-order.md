@@ -1,6 +1,6 @@
 # A later pass had another order in a new process
 
-**Found by** an independent model tester (loops-9 to loops-12).
+**Found by** an independent model tester (loops-9, loops-10, loops-11, loops-12).
 
 **How it showed.** After one kill in the second pass, 4 to 15 of 48 samples were lost, under persistent workers, a shuffle in
 place, or a generator of the source's own.

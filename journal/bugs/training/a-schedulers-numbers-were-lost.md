@@ -1,6 +1,6 @@
 # Hand-written schedulers lost their numbers
 
-**Found by** an independent model tester (loops-19 to loops-24).
+**Found by** an independent model tester (loops-19, loops-20, loops-21, loops-22, loops-23, loops-24).
 
 **How it showed.** After a full restart the last rate was 0.01743 or 0.00026, for 0.00212.
 
