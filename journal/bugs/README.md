@@ -169,6 +169,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A preempted elastic job was COMPLETED, and not requeued](launcher/a-preempted-job-completed.md)
 - [A rank of several workers](launcher/a-rank-of-several-workers.md)
 - [A receive from anyone was not counted](launcher/a-receive-from-anyone-was-not-counted.md)
+- [A rehearsal's full restart sometimes took two plans](launcher/a-rehearsal-restarted-twice.md)
 - [A replaced command left its rank running](launcher/a-replaced-command-left-its-rank.md)
 - [A script could not sync its output](launcher/a-script-could-not-sync-its-output.md)
 - [A second job on the same port killed the first](launcher/a-second-job-killed-the-first.md)
@@ -572,6 +573,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A rerun with other replicas was not refused](training/other-replicas-were-not-refused.md)
 - [A rescue checkpoint held an open attempt's change to the weights](training/rescue-applies-forward-twice.md)
 - [A restart after `sys.exit(0)` ran the lines for a finished training](training/exit-then-restart-falls-through.md)
+- [A restart without the checkpoint's writer was not checked](training/a-restart-without-the-writer.md)
 - [A restart's update was unchecked](training/a-restarts-update-was-unchecked.md)
 - [A resume cut gradients loose from the script's flat buffer](training/flat-gradients-cut-loose.md)
 - [A resumed epoch went on in the order of epoch 0](training/a-resumed-epoch-had-the-first-order.md)
@@ -584,6 +586,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A sampler in `own=` started again after a kill](training/a-load-that-shows-only-later.md)
 - [A scheduler by epochs in an automatic loop was not refused](training/epoch-scheduler-not-refused.md)
 - [A score from a replica that sat out counted as a further evaluation](training/late-share-counts-again.md)
+- [A script that chose its data by `step.batch` was refused for a stream that all read](training/a-shared-stream-beside-the-batch.md)
 - [A script that stops by `job.step` between epochs is refused in a new process](training/rerun-stops-by-its-step-too-soon.md)
 - [A script's own rare draw convicted a sound host](training/a-rare-draw-convicted-a-host.md)
 - [A second call of `track` dropped the first's objects](training/second-track-drops-the-first.md)
