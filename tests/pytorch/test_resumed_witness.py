@@ -95,3 +95,46 @@ def test_what_replicas_built_differently_is_the_lowest_ones_after_a_restart_too(
     """
     for total in (2, 4):
         assert [note["table"] for note in job(script, total).notes] == [[2, 2]] * 2
+
+
+FLAT = """
+has = sys.argv[2:].__contains__
+model, flat = torch.nn.Linear(32, 1, bias=False), torch.zeros(1, 32)
+torch.nn.init.zeros_(model.weight)
+optimizer = torch.optim.SGD(model.parameters(), job.replicas)
+own = [type("Bare", (), {"state_dict": dict, "load_state_dict": id})()] if has("bare") else []
+job.track(model, optimizer, own=own)
+model.weight.grad = flat[:] if has("viewed") else None
+for step in job.steps(int(sys.argv[1]), manual=True):
+    with step:
+        if has("clears first") and (has("by hand") or step.number % 3 == 0):
+            flat.zero_()
+        flat[0, step.batch] -= 1  # so a weight counts its batch's uses
+        step.reduce(buffers=[flat])
+        if has("by hand"):
+            model.weight.data -= job.replicas * flat
+        elif step.number % 3 == 2:
+            model.weight.grad = flat[:] if has("viewed") else flat.clone()
+            optimizer.step(), optimizer.zero_grad(set_to_none=not has("viewed"))
+            flat.zero_() if not has("clears first") else None
+note(uses=model.weight[0, : job.batches].tolist())
+"""
+
+
+@pytest.mark.parametrize(
+    ("hosts", "saved_at", "how"),
+    [
+        (2, 4, []),
+        (1, 4, []),
+        (2, 4, ["bare"]),
+        (1, 4, ["bare", "viewed"]),
+        (1, 3, ["bare", "clears first"]),
+        (2, 4, ["by hand", "clears first"]),
+    ],
+    ids=str,
+)
+def test_each_batch_in_a_flat_sum_is_applied_once_across_a_checkpoint(job, hosts, saved_at, how):
+    job(FLAT, saved_at, *how, hosts=hosts)
+    done = job(FLAT, 6, *how, hosts=hosts)
+    assert "resuming from" in done.output
+    assert [note["uses"] for note in done.notes] == [[1] * 6 * hosts] * hosts, done.output

@@ -251,7 +251,6 @@ def test_gradients_that_fsdp2_has_not_synced_are_refused():
         dist.destroy_process_group()
 
 
-@pytest.mark.xfail(strict=True, reason="weights are hashed at the top of a loop's first step alone")
 def test_a_later_change_of_a_large_weight_through_data_is_not_sent_to_a_joiner():
     state = State([model := torch.nn.Linear(64, 64)], [])
     attempts(state, int)
@@ -295,7 +294,6 @@ def test_but_it_fits_one_that_had_grown_before_a_second_call_of_track():
     assert len(target.kept) == 5
 
 
-@pytest.mark.xfail(strict=True, reason="a new process learns of such buffers only in `reduce()`")
 def test_a_checkpoint_has_what_flat_gradients_carry_into_the_next_step():
     (_, state), (_, theirs), flat, new = (
         holding(None),

@@ -229,7 +229,8 @@ class Numbers:
             return Doubt(
                 unverified="a stream gives items that are not plain data", cannot_repeat=True
             )
-        return NO_DOUBT
+        why = self._why_unrepeatable()  # with one replica, no review has asked
+        return Doubt(unverified=why, cannot_repeat=bool(why))
 
     def reduce(
         self,
@@ -242,7 +243,10 @@ class Numbers:
         """With `compares`, the whole state's digest is due, and not only the weights'."""
         self._review, step = None, self._step
         if self._runtime.job.dp == 1:
-            return Reduced(average(offer), 0, NO_DOUBT)
+            is_to_repeat = self._state.lacked_flat
+            doubt = self._ask(AGAIN, self._replica) if is_to_repeat else NO_DOUBT
+            self._check_unmoved()
+            return Reduced(average(offer), 0, doubt)
         if len(twins.group.ranks) == 1:
             self._findings.check_may_train_alone(order.step, self._memory)
         self._take(offer)
@@ -305,12 +309,16 @@ class Numbers:
             self._runtime.say(line)
         return NO_DOUBT
 
-    def _take(self, offer: Offer) -> None:
+    def _check_unmoved(self) -> None:
         step = self._step
         step.has_moved |= step.before is not None and step.before != self._digest()
         if step.has_moved and not self._memory.is_trusted:
             raise _changed_early()
         step.before = None
+
+    def _take(self, offer: Offer) -> None:
+        step = self._step
+        self._check_unmoved()
         if offer is not step.offer:
             step.offer, step.measure, step.mended = offer, _measure(offer.parameters), None
             if not offer.place.is_left_out:
@@ -318,7 +326,7 @@ class Numbers:
                 step.batches[self._replica] = offer.batch
 
     def _note(self, of: int, found: Measure) -> None:
-        if self._state.inventory.are_tainted:
+        if self._state.inventory.are_tainted or self._state.lacked_flat:
             self._step.tainted.add(of)
         else:
             self._step.tainted.discard(of)

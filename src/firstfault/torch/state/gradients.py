@@ -3,6 +3,9 @@
 Passes may reach a gradient by another name, or only by its address, as a CUDA graph does. So one
 that outlasts the passes is put back in place. One that must read as None again, but whose memory
 something else may know, is *shelved*: if later passes write there, it is the gradient once more.
+
+A new process learns where the buffers of `reduce()` are only once its passes have written to them.
+What they should have held is *owed* until then, and that attempt is run again.
 """
 
 import sys
@@ -26,7 +29,12 @@ class Gradients:
         self.marked_zeroed: list[int] | None = None
         self._carriers: dict[tuple[object, ...], torch.Tensor] = {}
         self._marked_flat: dict[tuple[object, ...], torch.Tensor] = {}  # of those, unless zero
+        self._owed: list[torch.Tensor | None] = []  # to carriers that it has yet to be given
+        self.began_without_flat = False  # the latest attempt
+        self.is_mid_sum = False  # no optimizer has stepped on the latest mean
+        self._averaged = 0  # so many parameters, in a step that no top has followed yet
         self._are_kept = False  # one that was applied has outlasted the next passes
+        self._is_as_marked = False
         self._shelved: dict[torch.Tensor, torch.Tensor] = {}
         self._held = self._held_by_the_script()
 
@@ -38,13 +46,37 @@ class Gradients:
             key = skeleton.identity(part)
             self._carriers[key] = carrier = known[key] if key in known else part.detach()
             carrier.grad = part
+        if self._carriers and self._owed:
+            self._take_owed()
         return list(self._carriers.values())
+
+    def _take_owed(self) -> None:
+        owed, self._owed = self._owed, []
+        marked = (each.grad for at, each in enumerate(self._parameters()) if at in self.marked)
+        loaded = set(map(_storage, filter(skeleton.is_dense, map(skeleton.local, marked))))
+        for (key, carrier), value in zip(self._carriers.items(), owed, strict=False):
+            if value is not None and value.shape == carrier.shape:
+                self._marked_flat[key], self.began_without_flat = value.to(carrier), True
+                is_lacking = self.is_mid_sum and _storage(carrier) not in loaded
+                if is_lacking and value.isfinite().all():  # for a loop that cannot repeat
+                    carrier.grad.add_(self._marked_flat[key])
+
+    def note_averaged(self, parameters: set[torch.Tensor], has_optimizers: bool) -> None:
+        self.unapplied, self.is_mid_sum = parameters, False
+        self._averaged = len(parameters) * has_optimizers
+
+    def _flat_now(self) -> dict[tuple[object, ...], torch.Tensor]:
+        """Between steps."""
+        if averaged := self._averaged:
+            self.is_mid_sum, self._averaged = len(self.unapplied) == averaged, 0
+        return {key: each.grad for key, each in self._carriers.items() if each.grad.any()}
 
     def mark(self) -> None:
         self._held = self._held_by_the_script()
         carried, self.marked_zeroed = self.carried()
         self.marked = {index: each.clone() for index, each in carried.items()}
-        self._marked_flat = {k: c.grad.clone() for k, c in self._carriers.items() if c.grad.any()}
+        self._marked_flat = {key: each.clone() for key, each in self._flat_now().items()}
+        self.began_without_flat = False
         for each in self._parameters():
             if each.grad is not None:
                 each.grad.firstfault_was_applied = each not in self.unapplied
@@ -78,9 +110,16 @@ class Gradients:
 
     def flat(self) -> list[torch.Tensor | None]:
         """What the buffers that `reduce()` is given held at the top. None stands for zeros."""
-        return [self._marked_flat.get(key) for key in self._carriers]
+        return self._owed or [self._marked_flat.get(key) for key in self._carriers]
 
-    def load_flat(self, values: Sequence[torch.Tensor | None]) -> None:
+    def flat_to_save(self) -> list[torch.Tensor | None]:
+        if self._owed or self._is_as_marked:
+            return self.flat()
+        return list(map(self._flat_now().get, self._carriers))
+
+    def load_flat(self, values: Sequence[torch.Tensor | None], is_mid_sum: bool) -> None:
+        self._owed = [] if self._carriers else list(values)
+        self.is_mid_sum, self._averaged = is_mid_sum, 0
         for carrier, value in zip(self._carriers.values(), values, strict=False):
             if value is None:
                 carrier.grad.zero_()
@@ -88,7 +127,7 @@ class Gradients:
                 carrier.grad.copy_(value)
 
     def rewind(self) -> None:
-        self.load_flat(self.flat())
+        self.load_flat(self.flat(), self.is_mid_sum)
         self.load(self.marked, self.marked_zeroed)
 
     @contextmanager
@@ -98,9 +137,11 @@ class Gradients:
         for parameter, _ in now:
             parameter.grad = None
         self.load(self.marked, self.marked_zeroed)
+        self._is_as_marked = True
         try:
             yield
         finally:
+            self._is_as_marked = False
             for parameter, gradient in now:
                 parameter.grad = gradient
             self.unapplied, self._shelved = unapplied, shelved
@@ -155,6 +196,10 @@ class Gradients:
         (plain := torch.zeros(1, device="cpu")).grad = torch.zeros(1, device="cpu")
         held = (p for p in found if sys.getrefcount(p.grad) > sys.getrefcount(plain.grad))
         return {each: id(each.grad) for each in held}
+
+
+def _storage(tensor: torch.Tensor) -> int:
+    return int(tensor.untyped_storage().data_ptr())
 
 
 def _has_an_alias(tensor: torch.Tensor) -> bool:

@@ -16,6 +16,7 @@ from torch.optim import Optimizer
 
 from firstfault.torch import skeleton
 from firstfault.torch.checkpoints import first_format
+from firstfault.torch.checks import checksums
 from firstfault.torch.loop.course import Course
 from firstfault.torch.refusal import RefusalError
 from firstfault.torch.state import digests, snapshot
@@ -39,6 +40,7 @@ _CHANGING = "those of them that the script changes"
 _GROWING = "buffers whose shapes the passes change"
 _AS_BUILT = "shapes of buffers that training has not resized"
 _FLAT = "gradients in no parameter"
+_MID_SUM = "no optimizer has stepped on those"
 _SETUP = "setup"
 _HELD = "paths that hold what they were given"
 
@@ -76,6 +78,8 @@ class State:
         self._marked_digests: dict[torch.Tensor, bytes] = {}
         self._is_marked_by_content = False
         self._changed_early: set[torch.Tensor] = set()  # parameters, as `max_norm` changes one
+        self._changed_later: set[torch.Tensor] = set()  # through `.data`, after a snapshot
+        self._served_digests: dict[torch.Tensor, bytes] | None = None  # None outside the passes
         self._shaking = ExitStack()
         # What could not be sent must fail now, and not in a recovery.
         self.check_plain()
@@ -98,7 +102,12 @@ class State:
 
     @unapplied.setter
     def unapplied(self, parameters: set[torch.Tensor]) -> None:
-        self._gradients.unapplied = parameters
+        self._gradients.note_averaged(parameters, bool(self.optimizers))
+
+    @property
+    def lacked_flat(self) -> bool:
+        """Whether the latest attempt began without what `reduce()`'s buffers should have held."""
+        return self._gradients.began_without_flat
 
     def carriers(self, gradients: Sequence[torch.Tensor]) -> list[torch.Tensor]:
         return self._gradients.carriers(gradients)
@@ -210,7 +219,7 @@ class State:
         self.settle()
         parts = {each: skeleton.local(each) for each in self.parameters()}
         dense = {each: part for each, part in parts.items() if skeleton.is_dense(part)}
-        return dict(zip(dense, digests.of_tensors(list(dense.values())), strict=True))
+        return dict(zip(dense, checksums.finish(checksums.begin([*dense.values()])), strict=True))
 
     # What the passes change: buffers and gradients.
 
@@ -222,7 +231,7 @@ class State:
         """
         self._marked_digests = self.digests_of_weights() if by_content else {}
         self._marked_versions = {each: each._version for each in self.parameters()}
-        self._is_marked_by_content = by_content
+        self._is_marked_by_content, self._served_digests = by_content, {}
         self.inventory.mark(by_content)
         self._gradients.mark()
         self._tie_dropout_to_the_generator()
@@ -250,9 +259,11 @@ class State:
         self._changed_early.update(each for each, version in marked if each._version != version)
         self.inventory.note_passes(self._is_marked_by_content)
         self._gradients.note_passes()
-        if before := self._marked_digests:
+        served, self._served_digests = self._served_digests, None
+        if before := self._marked_digests or served:
             now = self.digests_of_weights().items()
-            self._changed_early.update(each for each, digest in now if digest != before.get(each))
+            changed = self._changed_early if self._marked_digests else self._changed_later
+            changed.update(each for each, digest in now if digest != before.get(each))
 
     @property
     def passes_change_weights(self) -> bool:
@@ -295,7 +306,8 @@ class State:
         gradients, buffers = self._gradients, self.inventory
         more: dict[str, Any] = {_CARRIED: gradients.marked, _ZEROED: gradients.marked_zeroed}
         more |= {_UNSAVED: buffers.unsaved() | self._absent(), _CHANGING: list(buffers.changing)}
-        more |= {_FLAT: gradients.flat(), _GROWING: sorted(buffers.growing)}
+        more |= {_FLAT: gradients.flat(), _MID_SUM: gradients.is_mid_sum}
+        more |= {_GROWING: sorted(buffers.growing)}
         more |= {_SETUP: self.setup.whole(), _HELD: self.given.held()}
         return {**self.tree(), **more}
 
@@ -306,7 +318,9 @@ class State:
         """It stays as it is through the script's passes, unless those change what they have not."""
         manifest, tensors = Snapshot.of(self.for_a_twin(), course.encode())
         buffers = (each for each in self.inventory.state().values() if each is not None)
-        changing = *buffers, *map(skeleton.local, self._changed_early)
+        if self._served_digests == {} and not self._marked_digests:
+            self._served_digests = self.digests_of_weights()
+        changing = *buffers, *map(skeleton.local, self._changed_early | self._changed_later)
         may_change = set(map(skeleton.identity, changing))
         kept = [
             each.clone()
@@ -353,8 +367,6 @@ class State:
         """A twin's. In the middle of a step, the rank keeps its own gradients."""
         tree = copy.tree(like=self.tree())
         self.setup.restore(tree.pop(_SETUP), may_shrink=True)
-        self._gradients.load_flat(tree[_FLAT] if is_at_top else ())
-        del tree[_FLAT]
         self.inventory.load(tree.pop(_UNSAVED), tree.pop(_CHANGING), tree.pop(_GROWING))
         for each, state in zip(self.objects, tree.values(), strict=False):
             if isinstance(each, torch.nn.Module):
@@ -364,7 +376,7 @@ class State:
     def load_early(self, copy: Snapshot) -> None:
         """The same in `track`, after which the script may yet set up groups and flags itself."""
         tree = copy.tree(like=self.tree())
-        del tree[_SETUP], tree[_FLAT]
+        del tree[_SETUP]
         self.inventory.load(tree.pop(_UNSAVED), tree.pop(_CHANGING), tree.pop(_GROWING))
         self._load_tree(tree, is_at_top=False)
 
@@ -377,6 +389,8 @@ class State:
         more |= {_UNSAVED: self.inventory.unsaved_state() | self._absent()}
         more |= {_GROWING: sorted(self.inventory.growing), _HELD: self.given.held()}
         more |= {_AS_BUILT: self.inventory.as_built()}
+        if flat := self._gradients.flat_to_save():
+            more |= {_FLAT: flat, _MID_SUM: self._gradients.is_mid_sum}
         return Snapshot.of({**self.tree(), **more}, course.encode())
 
     def read(self, file: BinaryIO, is_final: bool = True) -> bool:
@@ -406,6 +420,7 @@ class State:
     def _load_tree(self, tree: dict[str, Any], is_at_top: bool) -> None:
         loose, carried, held = tree.pop(_LOOSE), tree.pop(_CARRIED), tree.pop(_HELD, ())
         zeroed = tree.pop(_ZEROED, None)
+        flat, is_mid_sum = tree.pop(_FLAT, ()), tree.pop(_MID_SUM, False)
         try:
             self._load_objects(list(tree.values()))
         finally:
@@ -413,6 +428,7 @@ class State:
         for parameter, value in zip(self._loose(), loose, strict=True):
             parameter.detach().copy_(value)
         if is_at_top:
+            self._gradients.load_flat(flat, is_mid_sum)
             self._gradients.load(carried, zeroed)
         self.settle()
 
