@@ -220,7 +220,7 @@ class Regroup(_Record, frozen=True):
 
 
 class Rescue(_Record, frozen=True):
-    """The replicas that trained are lost, so this one, which sits out, saves its state."""
+    """A full restart is due, so this replica, which holds later steps, first saves its state."""
 
     replica: int
     step: int
@@ -235,6 +235,7 @@ class Healed(_Record, frozen=True):
     """These replicas have trained with the others, so they hold the state."""
 
     replicas: tuple[int, ...]
+    checkpoint_path: bytes = b""  # of the folder in which they save, if the ledger lacks it
 
 
 class Finish(Struct, frozen=True, array_like=True):

@@ -1,7 +1,5 @@
 """A joiner holds the state once it has trained, whether or not its own agent can say so."""
 
-import pytest
-
 from tests.decider.site import Site
 
 
@@ -12,14 +10,13 @@ def test_the_steps_of_its_twins_show_that_an_unheard_joiner_has_healed():
     while site.state.view.healing:
         site.wait(0.1)
     site.lose_agent("spare0")
-    site.wait(2)
+    site.wait(0.9)
     assert site.state.replicas.unproven == {1}
     site.wait(5)
     assert site.state.replicas.holders == set(range(6))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing has shown that it trains")
-def test_so_its_last_twins_death_within_those_steps_rolls_nothing_back():
+def last_twin_dies_beside_an_unheard_joiner(after_s):
     site = Site.training(pp=3, spares=6)
     site.break_gpu("h3")
     site._loaded.add((1, site.state.view.generation(1)))
@@ -27,6 +24,14 @@ def test_so_its_last_twins_death_within_those_steps_rolls_nothing_back():
         site.wait(0.1)
     for host in site.state.plans[0].moves.values():
         site.lose_agent(host)
-    site.wait(2)
+    site.wait(after_s)
     site.break_gpu("h0")
-    assert site.state.plans[1].scope == "partial"
+    return site.state.plans[1]
+
+
+def test_so_its_last_twins_death_within_those_steps_rolls_nothing_back():
+    assert last_twin_dies_beside_an_unheard_joiner(after_s=2).scope == "partial"
+
+
+def test_a_joiner_that_has_taken_no_step_is_not_counted_on():
+    assert last_twin_dies_beside_an_unheard_joiner(after_s=0.5).escalation == "no_live_holder"

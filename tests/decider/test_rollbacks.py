@@ -248,17 +248,41 @@ def test_a_stall_with_no_root_has_the_replica_that_sits_out_save():
     assert (plans(site), site.state.view.rescuer) == ([], 0)
 
 
-def test_a_restart_for_too_few_replicas_has_the_one_that_sits_out_save():
+def two_of_three_must_train():
     site = Site.training()
     site.stop()
     site.start(min_replicas=2)
     site.load(0, 1, 2)
     site.wait(20)
+    return site
+
+
+def test_a_restart_for_too_few_replicas_has_the_one_that_sits_out_save():
+    site = two_of_three_must_train()
     site.probes["h0"] = (Probe("h2", "silent", 2.0),)
     site.choose(records.SitOut((0,), "it is cut off"))
     site.steps[0] = 25
+    site.lose_agent("h4")  # so the survivor cannot be asked
+    site.wait(2)
     site.break_gpu("h2")
     assert (plans(site), site.state.view.rescuer) == ([], 0)
+
+
+@pytest.mark.parametrize("is_evicted", [False, True])
+def test_a_restart_for_too_few_replicas_loads_what_the_survivor_held(is_evicted):
+    site = two_of_three_must_train()
+    site.steps[2] = 30
+    site.operator("evict", "h0", "h2") if is_evicted else site.break_gpu("h0", "h2")
+    (plan,) = site.state.plans
+    assert (plan.escalation, plan.restore and plan.restore.step) == ("below_min_replicas", 30)
+
+
+def test_a_survivor_is_asked_no_longer_once_no_restart_is_due():
+    site = two_of_three_must_train()
+    site.choose(records.Evict(("h0", "h2")))
+    site.choose(records.Rescue(2, 30))
+    site.choose(records.Release(("h0", "h2")))
+    assert site.state.view.rescuer is None
 
 
 def test_a_replica_that_healed_while_nothing_could_be_recorded_holds_the_state():

@@ -16,6 +16,7 @@ from firstfault import records
 from firstfault.coordinator.decider.core import Decider, Refused
 from firstfault.effects import Now
 from firstfault.evidence.batch import seal
+from firstfault.job.view import Checkpoint
 from firstfault.report.history import History
 from firstfault.wire.messages import Duty, Heartbeat
 from tests.attribution.scene import Scene
@@ -42,6 +43,7 @@ class Script:
         self._state = self._decider.state
         self._hosts = [*job.hosts, *job.spares]
         self._loaded, self._broken, self._reported = set(), set(), {}
+        self._views_since_s = {}
         self.said = []
 
     def wait(self, seconds):
@@ -92,6 +94,8 @@ class Script:
         running = tuple(duty for duty in duties if duty.replica not in state.view.parked)
         reported = self._reported.get(host, 0)
         beat = Heartbeat(1, state.slot, state.begun, reported, running, not broken, broken=broken)
+        if state.view.rescuer in state.replicas_on([host]) & state.replicas.holders:
+            beat = replace(beat, checkpoint=Checkpoint(state.view.lineage, state.rescue_step))
         return replace(
             beat, kernels_up=tuple(each for each in self._hosts if each not in state.places)
         )
@@ -102,7 +106,17 @@ class Script:
         phase = "training" if view.trains(replica) else "ready"
         phase = "down" if broken else phase if (replica, generation) in self._loaded else "loading"
         step = int(self._now_s) if phase == "training" else 0
-        return Duty(replica, generation, phase, view.number, step, moving=not broken)
+        duty = Duty(replica, generation, phase, view.number, step, moving=not broken)
+        return replace(duty, whole_view=self._whole_view())
+
+    def _whole_view(self):
+        """A view has its first step after a second, once all its members have loaded."""
+        view, members = self._state.view, self._state.view.members(self._state.job)
+        stands = not self._state.replicas_on(self._broken).isdisjoint(members)
+        if not stands and all((each, view.generation(each)) in self._loaded for each in members):
+            since_s, _ = self._views_since_s.get(view.number, (self._now_s, 0))
+            self._views_since_s[view.number] = since_s, self._now_s
+        return max((n for n, (a, b) in self._views_since_s.items() if b - a >= 1), default=-1)
 
 
 @pytest.mark.parametrize("path", TRANSCRIPTS, ids=lambda path: path.stem)

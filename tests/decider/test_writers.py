@@ -4,7 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from firstfault import records
-from firstfault.wire.messages import Duty
+from firstfault.job.view import Checkpoint
+from firstfault.wire.messages import Ask, Duty
 from tests.decider.site import Site
 
 
@@ -72,3 +73,43 @@ def test_an_entry_has_the_step_of_ranks_that_were_only_heard_to_have_finished():
     site.wait(4)
     site.ask(records.Evict(("h0",)))
     assert site.state.replicas.departures[0].step == 20
+
+
+class WithAFolder(Site):
+    """Two replicas. A host that is asked to look in their folder finds what it then holds."""
+
+    def __init__(self):
+        super().__init__(pp=3, spares=6)
+        self.saved, self.found, tick = None, {}, self._decider.tick
+
+        def look(now):
+            for each in tick(now):
+                if isinstance(each.message, Ask) and each.message.look_in == b"/run-7":
+                    self.found[each.to] = self.saved
+
+        self._decider.tick = look
+
+    def _beat(self, host):
+        beat = super()._beat(host)
+        path = b"/run-7" if beat.duties else b""
+        return replace(beat, checkpoint_path=path, checkpoint=self.found.get(host))
+
+
+TOO_SOON = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody has missed it yet")
+
+
+@pytest.mark.parametrize("after_s", [3, pytest.param(0.2, marks=TOO_SOON)])
+def test_a_checkpoint_from_before_the_plan_is_loaded_though_its_writers_never_return(after_s):
+    site = WithAFolder.training()
+    site.saved = Checkpoint(0, 5)
+    site.lose_agent("h0")
+    site.wait(after_s)
+    site.break_gpu("h1", "h3")
+    assert site.state.plans[-1].restore == site.saved
+
+
+def test_nobody_looks_in_the_folder_while_its_writers_are_heard():
+    site = WithAFolder.training()
+    site.lose_agent("h3")
+    site.wait(3)
+    assert site.found == {}

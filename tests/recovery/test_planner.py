@@ -263,12 +263,3 @@ def test_failures_that_get_no_verdict_use_up_the_full_restarts():
         cluster.apply(records.Replan(cluster.planner({}).for_failed_life("a rank has failed")))
         cluster.apply(records.Healed((0, 1, 2, 3)))
     assert isinstance(cluster.planner({}).for_failed_life("a rank has failed"), Hold)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="silent ranks may still train")
-def test_a_checkpoint_from_before_the_plan_is_loaded_though_its_writers_never_return():
-    cluster = Cluster(spares=4, dp=2, elastic=True, policy=Policy(max_full_restarts=3))
-    plan = cluster.fail(verdict("h0", "h1", "h2", "h3", trouble="absent"))
-    if plan.scope != "full":
-        raise RuntimeError("the set-up gave no full restart")
-    assert plan.or_later

@@ -36,7 +36,7 @@ class View(Struct, frozen=True, kw_only=True, omit_defaults=True):
     generations: dict[int, int] = {}  # replica -> generation, where that is not `lineage`
     moved: dict[int, str] = {}  # place -> holder ("" if vacant), where that is not the first
     stopping: bool = False  # checkpoint at the next step boundary, then exit
-    rescuer: int | None = None  # a replica that sits out, and is to save the state that it holds
+    rescuer: int | None = None  # a replica that is to save its state before a full restart
     under_way: bool = False  # the lineage has trained, so `restore` is no state to start from
     first_epoch: int = 0  # in which this job began
     fresh: bool = False  # the job began at step 0, whatever its checkpoint folder holds

@@ -52,3 +52,5 @@ class Progress(Struct, frozen=True, array_like=True, gc=False):
     main_moved_at_s: float | None = None
     raised_at_s: float | None = None  # when an uncaught exception ended its script
     is_declared: bool = False  # the script itself has asked for its allowance
+    whole_view: int = -1  # the latest in which it has decided a step that every member took
+    checkpoint_path: bytes = b""  # of the folder in which it saves

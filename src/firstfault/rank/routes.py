@@ -176,6 +176,11 @@ class Routes:
         """Over which it finds that all its ranks can run the step on the copied weights."""
         return self._within_replica("join")
 
+    @property
+    def rescue(self) -> Route:
+        """Over which it finds that all its ranks have saved a step for a full restart."""
+        return self._within_replica("rescue")
+
     @cached_property
     def previous(self) -> tuple[Route | None, Route | None]:
         """From and to the stage before this one."""

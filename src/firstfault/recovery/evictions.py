@@ -2,7 +2,7 @@
 
 Such a host is set aside at once, and keeps its ranks until then, or for the job's time-out, but
 only while the job moves. No later eviction may leave too few hosts for it. If a fault does,
-it waits for spares. Before it does roll the job back, a replica that sits out is asked to save.
+it waits for spares. Before it does roll the job back, a replica with later steps saves them.
 
 A holder leaves in the same way if it has failed a test, or may have a new fatal record.
 """
@@ -35,8 +35,10 @@ def is_worth_a_wait(
 
 
 def may_need_a_save(state: JobState, plan: Plan | Hold | None) -> bool:
-    """Whether the plan would roll back past a replica that sits out."""
-    return isinstance(plan, Plan) and plan.scope == "full" and bool(state.replicas.sitting)
+    """Whether the plan would roll back past a replica that sits out, or that would survive."""
+    if not isinstance(plan, Plan) or plan.scope != "full":
+        return False
+    return bool(state.replicas.sitting) or plan.escalation == "below_min_replicas"
 
 
 def _may_move_unseen(state: JobState, roster: Roster, now_s: float) -> bool:

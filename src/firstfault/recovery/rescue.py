@@ -1,4 +1,6 @@
-"""When the job must roll back, a replica that sits out may be newer than the checkpoint.
+"""When the job must roll back, a replica may hold later steps than the checkpoint.
+
+Either it sits out, or it has survived and too few others have for the job to train on.
 
 It is asked to save, and the full restart waits for that checkpoint and then names it. So there is
 still one way to start a lineage, and the lost replicas are fenced like any others. The wait is
@@ -11,6 +13,7 @@ from firstfault import records
 from firstfault.attribution.verdict import Verdict
 from firstfault.observe.roster import Roster
 from firstfault.observe.supply import Supply
+from firstfault.recovery.planner import leaves_survivors
 from firstfault.recovery.retries import Hold
 from firstfault.recovery.state import JobState
 
@@ -35,11 +38,11 @@ class Rescues:
         rolls_back |= isinstance(plan, Hold) and state.view.stopping  # the job is about to end
         if not (rolls_back or lost.issuperset(state.replicas.holders)):
             return None
-        held = (
-            (self._step_held(replica, now_s), replica)
-            for replica in state.replicas.sitting.keys() - lost
-        )
-        step, replica = max(held, default=(0, 0))
+        savers = state.replicas.sitting.keys() - lost
+        if _lacks_replicas(state, plan, lost):
+            survivors = state.replicas.holders - lost - state.replicas_on(state.aside)
+            savers |= survivors & {state.view.rescuer} or survivors  # the others may train on
+        step, replica = max(((self._step_held(r, now_s), r) for r in savers), default=(0, 0))
         gain_s = (step - (checkpoint.step if checkpoint else 0)) * self._roster.motion.step_s(
             timing
         )
@@ -57,7 +60,7 @@ class Rescues:
         Once the replica has been asked, so is any that is unheard, since a save needs no agent.
         """
         state, roster = self._state, self._roster
-        is_asked = state.view.rescuer == replica
+        is_asked, trains = state.view.rescuer == replica, replica in state.replicas.holders
         steps = set()
         for place in state.topology.places_of(replica):
             host = state.view.holder(state.job, place)
@@ -74,6 +77,17 @@ class Rescues:
             # One that evaluates saves as soon as its script comes back to the loop.
             runs = duty.phase in ("loading", "training")
             runs &= all(late.doing != "suspended" for late in duty.late)
-            steps.add(duty.step if can_save or (runs and duty.between_steps) else 0)
+            steps.add(duty.step if can_save or (runs and (trains or duty.between_steps)) else 0)
         assumed = state.rescue_step if is_asked else roster.step
+        if trains and 0 not in steps:  # its ranks find a step that they share
+            return assumed if is_asked else max(steps, default=assumed)
         return 0 if len(steps) > 1 else max(steps, default=assumed)
+
+
+def _lacks_replicas(state: JobState, plan: records.Plan | Hold | None, lost: set[int]) -> bool:
+    """Whether sound replicas are about to be ended, only because there are too few of them."""
+    if state.paused or state.job.policy.observe_only or not state.has_trained:
+        return False
+    if isinstance(plan, Hold):
+        return state.job.elastic and bool(lost) and not leaves_survivors(state, lost)
+    return plan is not None and plan.escalation == "below_min_replicas"

@@ -53,6 +53,7 @@ class JobState(Identity):
         self.resumed_in_view = -1  # the view at the latest `resume`
         self.checkpoint: Checkpoint | None = None  # it never goes back within a job
         self.checkpoint_folder = 0
+        self.checkpoint_path = b""  # of this job's folder, once it has trained
         self.rescue_step = 0  # that the view's rescuer was asked to save
         self.writers: dict[str, int] = {}  # host -> `slot` when its replica first was the lowest
         self.full_restarts = 0  # in a row, with no progress between
@@ -116,7 +117,7 @@ class JobState(Identity):
 
     @property
     def is_rescuing(self) -> bool:
-        """Whether a plan may be waiting for a replica that sits out to save its state."""
+        """Whether a plan may be waiting for a replica to save its state."""
         return self.view.rescuer is not None and (
             bool(self.held()) or any(map(self.runs_ranks, self.aside))
         )
@@ -224,6 +225,7 @@ class JobState(Identity):
             case records.Healed():
                 self.replicas.heal(record.replicas)
                 self._trained_lineage = self.view.lineage
+                self.checkpoint_path = record.checkpoint_path or self.checkpoint_path
                 self.hosts.outages.end(self._holders_of(record.replicas))
             case records.Finished():
                 self.replicas.finish(record.parts, self.topology)
@@ -261,6 +263,8 @@ class JobState(Identity):
             for incident in self.casebook.cut_short(self.begun):
                 self._close(Closing(incident.number, "ended", ENDED_FIRST), entry.wall_ns)
                 self.hosts.keep_faults(incident, entry.wall_ns)
+        if self.view.rescuer in self.replicas.holders and self.running and not self.is_rescuing:
+            self._next_view(False)  # the job trains on after all
         if self.hosts.halted:
             self._halt(is_new_view=self.view is not view)
         if self.view.lineage != view.lineage:
@@ -308,7 +312,7 @@ class JobState(Identity):
         epoch, number = (self.view.epoch + 1, self.view.number + 1) if self.begun else (0, 0)
         self.begun, self.running, self.ended, self.failure = self.slot, True, "", ""
         self.job, self.topology = record.job, Topology(record.job)
-        self.checkpoint, self.full_restarts = record.restore, 0
+        self.checkpoint, self.checkpoint_path, self.full_restarts = record.restore, b"", 0
         first = View(number=number, epoch=epoch, regroup=number, lineage=epoch)
         first = replace(first, first_epoch=epoch, fresh=record.fresh, ledger=self.ledger)
         first = replace(first, last_folder=self.checkpoint_folder, command=record.command)

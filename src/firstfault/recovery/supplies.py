@@ -11,7 +11,7 @@ from firstfault.pool.paths import DeadPaths
 from firstfault.recovery.replicas import State
 from firstfault.recovery.state import JobState
 from firstfault.recovery.stranded import StrandedSpares
-from firstfault.recovery.writers import ended_below
+from firstfault.recovery.writers import Lookouts, ended_below
 
 
 def is_unfit(host: str, job: Job, state: JobState, roster: Roster, now_s: float) -> bool:
@@ -45,11 +45,12 @@ class Supplies:
         self._state, self._roster = state, roster
         self._stranded = StrandedSpares(state, roster)
         self._paths = DeadPaths(roster)
+        self._lookouts = Lookouts(state, roster)
 
     def look(self, doubted: Collection[str], now_s: float) -> list[Send]:
-        """Returns the asks that show which spares the job reaches. `doubted` hosts get none."""
+        """Returns the asks that show what a plan could use. `doubted` hosts probe no spare."""
         across = self._paths.look(self._state.hosts.paths, now_s)
-        return self._stranded.look(doubted, now_s) + across
+        return self._stranded.look(doubted, now_s) + across + self._lookouts.asks(now_s)
 
     def why_none(self) -> str:
         """For an operator who sees idle hosts, while a replica waits for one."""

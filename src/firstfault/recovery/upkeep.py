@@ -28,8 +28,6 @@ from firstfault.recovery.unstarted import Unstarted
 from firstfault.wire.messages import WHOLE_JOB, Heartbeat
 
 CHECKPOINT_EVERY_S = 2.0  # at most. Ranks prune only what such a record has superseded
-# In one view. A host's ranks may be a step apart, and a joiner may stand by for another.
-STEPS_AS_PROOF = 4
 
 
 class Upkeep:
@@ -55,7 +53,6 @@ class Upkeep:
         self._missing = list(job.hosts) if job else []
         self._first_heard_s: float | None = None
         self._trained_since_s: float | None = None
-        self._first_steps: dict[tuple[str, int], int] = {}  # that were heard, by host and view
 
     def hear(self, host: str, beat: Heartbeat) -> None:
         if beat.spare and host not in self._state.known:
@@ -154,28 +151,33 @@ class Upkeep:
         """A step needs every rank of the view, so one host that has trained speaks for the rest."""
         state = self._state
         joined = sorted(state.replicas.that_are(*BEFORE_A_STEP))
-        proven_to = self._view_that_has_trained(joined)
-        healed = tuple(
-            replica
-            for replica in joined
-            if "training" in self._phases(replica, now_s).values()
-            or (state.replicas.since(replica) or state.view.regroup) <= proven_to
-        )
-        return records.Healed(healed) if healed else None
+        whole_view = self._whole_view() if joined else -1
 
-    def _view_that_has_trained(self, joined: list[int]) -> int:
-        """The latest in which others were seen to take steps, for joiners that are not heard."""
-        state, earlier, latest = self._state, self._first_steps, -1
-        self._first_steps = {}
-        for replica in state.replicas.that_are(State.TRAINING) if joined else ():
-            host = state.view.holder(state.job, state.topology.places_of(replica)[0])
-            if (duty := self._roster.duty(host, replica, state)) and duty.phase == "training":
-                first = self._first_steps[host, duty.view] = earlier.get(
-                    (host, duty.view), duty.step
-                )
-                if duty.step >= first + STEPS_AS_PROOF:
-                    latest = max(latest, duty.view)
-        return latest
+        def has_trained(replica: int) -> bool:
+            phases = self._phases(replica, now_s).values()
+            has_voted = (state.replicas.since(replica) or state.view.regroup) <= whole_view
+            return "training" in phases or (has_voted and "down" not in phases)
+
+        if not (healed := tuple(filter(has_trained, joined))):
+            return None
+        hosts = (h for r in healed for h, at in self._phases(r, now_s).items() if at == "training")
+        beat = next(filter(None, map(self._roster.beats.get, hosts)), None)
+        path = beat.checkpoint_path if beat else b""
+        return records.Healed(healed, b"" if path == state.checkpoint_path else path)
+
+    def _whole_view(self) -> int:
+        """The latest in which every member took a step, as any twin says, even one that has died.
+
+        One host of each is asked, and all of the first, which may be the only one.
+        """
+        state, places_of = self._state, self._state.topology.places_of
+        twins = sorted(state.replicas.that_are(State.TRAINING))
+        duties = (
+            self._roster.duty(state.view.holder(state.job, place), twin, state)
+            for twin in twins
+            for place in (places_of(twin) if twin == twins[0] else places_of(twin)[:1])
+        )
+        return max((duty.whole_view for duty in duties if duty), default=-1)
 
     def _healed(self, now_s: float) -> Record | None:
         """It waits a moment for the others that joined, so that they share one record."""

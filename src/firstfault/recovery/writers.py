@@ -1,15 +1,43 @@
-"""Whose checkpoints a full restart may load, if a reboot has kept them from the ledger.
+"""How a full restart comes to load a checkpoint of which its writers have not told the ledger.
 
-Only the folder knows of those, and it cannot tell when a plan was made. So each writer signs its
-checkpoint, and the plan lists the writers that had ended by then. All that they saved is from
-before the plan. A host that is silent may be running still, so its checkpoints are not loaded.
+Only the folder knows of it, and the folder cannot tell when a plan was made. Two things show that a
+checkpoint is from before the plan, with no clock:
+
+- Another host has seen it there. While a writer is silent, other hosts' agents are asked to look.
+- Its writers had ended. Each signs its checkpoint, and a plan that follows a reboot lists those
+  whose agents have said so. A host that is silent may be running still, so it is not listed.
 """
 
 from collections.abc import Mapping
+from math import inf
 
 from firstfault.attribution.verdict import Verdict
+from firstfault.effects import Send
+from firstfault.observe.roster import Roster
 from firstfault.recovery.state import JobState
-from firstfault.wire.messages import Heartbeat
+from firstfault.wire.messages import Ask, Heartbeat
+
+LOOKERS = 3  # at a time, and in turn, since a host may lack the mount
+
+
+class Lookouts:
+    def __init__(self, state: JobState, roster: Roster) -> None:
+        self._state, self._roster = state, roster
+        self._asked_at_s, self._turn = -inf, 0
+
+    def asks(self, now_s: float) -> list[Send]:
+        state, roster = self._state, self._roster
+        is_due = now_s - self._asked_at_s >= roster.timing.heartbeat_s
+        if not (is_due and state.running and state.checkpoint_path):
+            return []
+        if all(
+            roster.is_heard(host, now_s) or not state.runs_ranks(host) for host in state.writers
+        ):
+            return []
+        heard = [host for host in state.known if roster.is_heard(host, now_s)]
+        self._asked_at_s, self._turn = now_s, self._turn + LOOKERS
+        turns = range(self._turn, self._turn + min(LOOKERS, len(heard)))
+        return [Send(heard[at % len(heard)], Ask(look_in=state.checkpoint_path)) for at in turns]
 
 
 def reboots(state: JobState, due: Mapping[int, Verdict]) -> list[int]:

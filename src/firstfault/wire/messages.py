@@ -84,6 +84,7 @@ class Duty(Struct, frozen=True, array_like=True, gc=False):
     has_stopped: bool = False  # one of them no longer counts as moving, and is in no operation
     has_ended: bool = False  # every one of their processes is gone
     restart: str = ""  # why one of them asks that its replica start again, with nobody blamed
+    whole_view: int = -1  # the latest in which one of them decided a step that every member took
 
 
 class Overheard(Struct, frozen=True, array_like=True, gc=False):
@@ -135,6 +136,7 @@ class Heartbeat(Struct, frozen=True, array_like=True, gc=False, tag="heartbeat")
     comparisons: tuple[Comparison, ...] = ()  # the latest that its ranks have lost to their twins
     unverified: str = ""  # why its ranks cannot be compared with those
     stuck: tuple[str, ...] = ()  # hosts that have acknowledged nothing of its ranks' for a while
+    checkpoint_path: bytes = b""  # of the folder in which its ranks save
 
 
 class PackedJob(Struct, frozen=True, array_like=True):
@@ -215,6 +217,7 @@ class Ask(Struct, frozen=True, array_like=True, gc=False, tag="ask"):
     handshake: tuple[str, ...] = ()  # see if their kernels answer; one that does is a control
     addresses: dict[str, str] = {}  # by host, in answer to `Heartbeat.unresolved`
     test: Test | None = None  # run this, as part of a diagnosis
+    look_in: bytes = b""  # the job's checkpoint folder, whose latest the heartbeats are to give
 
 
 class Ack(Struct, frozen=True, array_like=True, gc=False, tag="ack"):

@@ -18,6 +18,7 @@ from firstfault.agent.core.contract import (
     Datagram,
     Effect,
     Inventory,
+    LookInFolder,
     Memory,
     NoInventory,
     Ping,
@@ -50,6 +51,7 @@ from firstfault.evidence.logs.classify import Reading, classify
 from firstfault.evidence.positions import Outage
 from firstfault.job.diagnosis import TestResult
 from firstfault.job.spec import Job
+from firstfault.job.view import Checkpoint, View
 from firstfault.wire.members import Members
 from firstfault.wire.messages import Ack, Ask, Orders
 
@@ -201,6 +203,8 @@ class Agent:
                 self._reporter.refresh(now.mono_s)
             if message.test:
                 self._tester.ask(message.test, self._may_be_tested, now.mono_s)
+            if message.look_in and self._job:
+                self._out.append(LookInFolder(message.look_in, self._job, self._view))
         else:
             return self._leave(now, look=self._on_orders(message, now))
         return self._leave(now)
@@ -311,6 +315,13 @@ class Agent:
         self._checkup.note(passed, why_not, now.mono_s)
         self._obey(now)
         return self._leave(now, look=True)
+
+    def on_checkpoint(self, view: View, found: Checkpoint, folder: int, now: Now) -> list[Effect]:
+        """What a look in the folder has found, which began under that view."""
+        self._enter(now)
+        if (view.ledger, view.lineage) == (self._view.ledger, self._view.lineage):
+            self._pulse.note_checkpoint(found, folder)
+        return self._leave(now)
 
     def on_code(self, digest: str, now: Now) -> list[Effect]:
         """What this host would run has changed."""

@@ -227,8 +227,16 @@ class StopTest(Struct, frozen=True, gc=False):
     """Kill the test that is running. Its result is not wanted."""
 
 
+class LookInFolder(Struct, frozen=True, gc=False):
+    """Call `on_checkpoint` with the latest that is complete there, of this view's lineage."""
+
+    path: bytes
+    job: Job
+    view: View
+
+
 # Send and Broadcast are for coordinators, and carry a Batch or a Heartbeat.
 Effect = (
     Send | Broadcast | Datagram | Handshake | Spool | Acknowledged | Remember | Announce | StartRank
-    | StopRank | RunTest | StopTest
+    | StopRank | RunTest | StopTest | LookInFolder
 )  # fmt: skip

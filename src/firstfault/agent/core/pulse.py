@@ -69,6 +69,10 @@ class Pulse:
         if duties and len(self._overheard) < MAX_TARGETS:
             self._overheard[host] = duties, now_s
 
+    def note_checkpoint(self, found: Checkpoint | None, folder: int) -> None:
+        if found and (self.checkpoint is None or found > self.checkpoint):
+            self.checkpoint, self.checkpoint_folder, self._supervisor.changed = found, folder, True
+
     def beat(self, orders: Orders | None, healthy: bool, errors: int, now: Now) -> list[Effect]:
         supervisor, settings, now_s = self._supervisor, self.settings, now.mono_s
         duties = self._vitals.complete(supervisor.duties(now_s), now_s)
@@ -89,9 +93,7 @@ class Pulse:
             max([at.checkpoint_folder for at in published], default=0) or self.checkpoint_folder
         )
         for process in supervisor.current:  # any other may be of another ledger
-            found = process.progress.checkpoint
-            if found and (self.checkpoint is None or found > self.checkpoint):
-                self.checkpoint, self.checkpoint_folder, supervisor.changed = found, folder, True
+            self.note_checkpoint(process.progress.checkpoint, folder)
         checkpoints = filter(None, (self.checkpoint, *(at.checkpoint for at in published)))
         latest = self._recorder.latest
         heartbeat = Heartbeat(
@@ -113,6 +115,7 @@ class Pulse:
             checkpoint_trouble=max([at.checkpoint_trouble for at in published], default=""),
             refusal=refusal,
             checkpoint_folder=folder,
+            checkpoint_path=max([at.checkpoint_path for at in current], default=b""),
             untold=self.untold,
             unwell=self.unwell,
             stuck=self.stuck,

@@ -175,6 +175,7 @@ def _duty(replica: int, generation: int, processes: list[Process], now_s: float)
         ),
         has_ended=all(p.ended or p.missing for p in processes),
         restart=max([at.restart for at in published]),
+        whole_view=max([at.whole_view for at in published]),
     )
 
 

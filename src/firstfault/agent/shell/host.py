@@ -25,6 +25,7 @@ from firstfault.agent.core.contract import Effect, Memory, Ping, Pong
 from firstfault.agent.core.renewal import with_hardware_of
 from firstfault.agent.diagnosis.runner import TestProcesses
 from firstfault.agent.shell import rendezvous, stand_in
+from firstfault.agent.shell.checkpoints import FolderLooks
 from firstfault.agent.shell.datagrams import ProbeSocket
 from firstfault.agent.shell.follow import (
     Cursor,
@@ -50,6 +51,7 @@ from firstfault.evidence.events import Lane
 from firstfault.evidence.logs.kernel import Numbering
 from firstfault.job.diagnosis import TestResult
 from firstfault.job.ledgers import supersedes
+from firstfault.job.view import Checkpoint, View
 from firstfault.rank import run_folder as files
 from firstfault.wire.members import Members
 from firstfault.wire.messages import Ack, Ask, Heartbeat, Orders
@@ -105,6 +107,7 @@ class HostAgent:
             pids = self._rank_processes.pids
             self._inventory = HostInventory(pids, paths.run, self._names.host_at)
         self._health = HealthCheck(config.agent, self._on_health)
+        self._folder_looks = FolderLooks(self._on_checkpoint)
         self._logs: dict[str, Follower] = {}
         self._cursors: dict[str, Cursor] = {}
         self._numbering = Numbering(None)
@@ -391,6 +394,9 @@ class HostAgent:
     def _on_health(self, trouble: str) -> None:
         self.apply(partial(self._core.on_health, not trouble, why_not=trouble))
 
+    def _on_checkpoint(self, view: View, found: Checkpoint, folder: int) -> None:
+        self.apply(partial(self._core.on_checkpoint, view, found, folder))
+
     def _on_tested(self, result: TestResult) -> None:
         self.apply(partial(self._core.on_tested, result))
 
@@ -490,6 +496,8 @@ class HostAgent:
                     self._tests.start(effect.test, self._on_tested)
                 case contract.StopTest():
                     self._tests.stop()
+                case contract.LookInFolder():
+                    self._folder_looks.begin(effect)
                 case contract.StopRank():
                     self._rank_processes.stop((effect.rank, effect.generation))
 

@@ -141,7 +141,8 @@ class Driver:
         unchecked = self._absence is not None and not self._absence.is_checked
         waits = self._script.waits == "start" or self._stepping.leave_is_put_off or unchecked
         retries = self._stepping.group is not None and self._stepping.group.is_to_retry
-        return (waits or retries) and self.phase != "ended"
+        is_held = self._absence is None and self._rescue is not None and self._rescue.may_be_held
+        return (waits or retries or is_held) and self.phase != "ended"
 
     # From the training thread.
 
@@ -246,8 +247,11 @@ class Driver:
 
     def resend(self) -> list[Effect]:
         self._stepping.leave_is_put_off = False
-        if self._stepping.group:
-            self._stepping.group.retry()
+        if group := self._stepping.group:
+            group.retry()
+            if self._rescue and self._rescue.gives_up_its_sum(RESEND_S, self.topology.job.timing):
+                group.failed = True
+                self._exchange.effects.append(effects.Abort(group.number))
         if self._absence:
             self._absence.ask()
         if self._claims and self._script.waits == "start":
@@ -280,6 +284,7 @@ class Driver:
             done=own.done | self._exchange.done,
             noticed=own.noticed or state == "failed",
             trained=self.trained,
+            whole_view=self._state.whole_view,
             joining=joining,
             warming_up=(own.state, state) == ("running", "loading") and not self._script.waits,
             stepped_at_s=stepped_at_s,
@@ -345,6 +350,9 @@ class Driver:
             self.phase = "ended"  # it keeps its position, which may be evidence
             out.append(effects.Fenced())
             return
+        self._rescue = None
+        if view.rescuer == self.replica:
+            self._rescue = Rescue(view, self.routes.rescue, self._script, self._exchange)
         if view.regroup != self.view.regroup:
             stepping = self._part_in(view)
             left = twins_that_left(self.topology, self.view, view, self.sender.rank)
@@ -398,6 +406,8 @@ class Driver:
             self._settle()
         if self.phase == "out":
             self._stay_out()
+        if self._rescue and (self.phase == "out" or (self.trained and self.phase != "ended")):
+            self._rescue.advance(bool(self._stepping.group and self._stepping.group.reducing))
         while self.phase == "stepping" and (result := self._stepping.advance(self.latest)):
             if result.split:
                 self.phase = "ended"
@@ -452,7 +462,6 @@ class Driver:
         self._script.follow(settlement, self.replica)
         if self._absence:
             self.phase, self._absence.settled, self._state.trained = "out", True, False
-            self._rescue = Rescue(self.routes, self._script, self._exchange)
             self._script.passed_laps = settlement.laps
         else:
             self.phase = "stepping"
@@ -469,5 +478,3 @@ class Driver:
             return
         if self._absence and self._is_ready:
             self._absence.connect_ahead()
-        if self._rescue and self.latest.rescuer == self.replica:
-            self._rescue.advance()

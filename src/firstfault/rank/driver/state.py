@@ -26,6 +26,7 @@ class State:
         self.stop = False  # the last step's vote said so
         self.flags = 0  # that it gave
         self.had_joiner = False  # in the last step
+        self.whole_view = NOTHING  # the latest in which every member took part in a step
         self.regroups: tuple[int, ...] = ()  # as in a claim; a rank with any is a *holder*
 
     @property

@@ -351,6 +351,8 @@ class Stepping:
         elif held and not result.split:
             self._mark = Mark(self._mark.step + 1, held.tag)
             self._script.decide(held, result.stop, result.flags)
+            if self._mark.step and not self.routes.standing_by:
+                self._state.whole_view = held.view
             self.working = held.members if self._mark.step else self.working
             self._go_on(result, (), trains_on=True)
         elif not result.split:  # it has stood by
