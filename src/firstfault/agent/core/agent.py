@@ -501,8 +501,8 @@ class Agent:
 
     def _exit_of(self, process: Process, code: int | None, now: Now) -> Exit:
         elastic = bool(self._job and self._job.elastic)
-        if code == 0 and (process.rank, process.generation) in self._from_first_release:
-            elastic = False  # like an unchanged script, it has only its status to speak for it
+        if code == 0 and self._has_only_its_status(process):
+            elastic = False
         return Exit(
             host=self._settings.host,
             rank=process.rank,
@@ -513,6 +513,12 @@ class Agent:
             kill=self._triage.recent_kill(now.mono_s),
             device=self._hardware.suspect(now.mono_s),
         )
+
+    def _has_only_its_status(self, process: Process) -> bool:
+        """As an unchanged script has. A replacement is wanted by others, so it must join them."""
+        began_with_all = process.generation == self._view.lineage
+        is_old = (process.rank, process.generation) in self._from_first_release
+        return is_old or (began_with_all and not self._supervisor.has_published(process))
 
     def _record_fault(self, process: Process, ending: Ending, now: Now) -> None:
         if self._hardware.fatal_epoch == self._recorder.epoch:

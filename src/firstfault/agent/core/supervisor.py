@@ -60,6 +60,9 @@ class Supervisor:
     def peek(self, process: Process) -> Progress:
         return self._board(process.rank, process.generation) or process.progress
 
+    def has_published(self, process: Process) -> bool:
+        return process.progress.trained or bool(self._board(process.rank, process.generation))
+
     def obey(
         self, job: Job, orders: Orders, may_start: bool, now_s: float
     ) -> tuple[list[Effect], list[Process]]:
