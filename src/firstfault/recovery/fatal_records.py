@@ -14,6 +14,7 @@ Every other fatal record gets a verdict, whose closing sets the host aside.
 """
 
 from collections import deque
+from collections.abc import Callable
 from math import inf
 
 from firstfault import records
@@ -27,7 +28,7 @@ from firstfault.recovery.sanctions import Sanctions, confirmation
 from firstfault.recovery.state import JobState
 
 MAX_QUOTED_CHARS = 300
-ECHO_NS = 2 * 10**9  # by two hosts' clocks. If they are further apart, both hosts are convicted
+ECHO_NS = 2 * 10**9  # by two hosts' clocks, as they read or as their heartbeats line them up
 MAX_ROOTS = 64
 IN_A_BACKLOG = "it logged a fatal line while its agent was down, maybe after its release"
 
@@ -35,8 +36,13 @@ _OF_A_DEAD_GPU = ("gpu_off_bus", "gsp_", "ecc_uncorrectable", "ecc_uncontained")
 
 
 class FatalRecords:
-    def __init__(self, state: JobState, first_job: Job | None = None) -> None:
-        self._state, self._first_job = state, first_job
+    def __init__(
+        self,
+        state: JobState,
+        first_job: Job | None = None,
+        skew_ns: Callable[[str, str], int] = lambda _host, _other: 0,
+    ) -> None:
+        self._state, self._first_job, self._skew_ns = state, first_job, skew_ns
         # Each host's latest event of either kind, until the ledger has it or a release voids it.
         self._convicting: dict[str, Event] = {}
         self._noting: dict[str, Event] = {}
@@ -121,12 +127,17 @@ class FatalRecords:
             if event.slot <= self._state.slot and host not in self._convicting
             if (at_ns := _link_ns(event))
             for root in self._roots
-            if root.host != host and abs(root.wall_ns - at_ns) <= ECHO_NS
+            if root.host != host and self._came_with(root, host, at_ns)
         ]
         if not found:
             return None
         last_ns = max(at_ns for _, _, at_ns in found)
         return records.SetAside(echoes={h: root for h, root, _ in found}, echoes_to_ns=last_ns)
+
+    def _came_with(self, root: Event, host: str, at_ns: int) -> bool:
+        """Heartbeats that are held up can make a right clock look wrong."""
+        gap_ns = at_ns - root.wall_ns
+        return min(abs(gap_ns), abs(gap_ns - self._skew_ns(host, root.host))) <= ECHO_NS
 
     def _doubts(self) -> records.QueueDiagnosis | None:
         """Once for each release."""
