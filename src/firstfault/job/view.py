@@ -15,6 +15,13 @@ class Checkpoint(Struct, frozen=True, order=True, array_like=True):
     step: int  # the state after this many steps
 
 
+class PassedOver(Struct, frozen=True, order=True, array_like=True):
+    """A checkpoint that its own job cannot go on from, such as one at a `break`."""
+
+    checkpoint: Checkpoint
+    step: int  # that a restart begins at in its place
+
+
 class View(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Who trains, where, and under which fencing tokens. A higher `number` supersedes a lower.
 

@@ -11,7 +11,7 @@ from math import inf
 from firstfault.attribution.bundle import Silence
 from firstfault.evidence.positions import Probe
 from firstfault.job.spec import MAX_RANKS, Job, Timing
-from firstfault.job.view import Checkpoint
+from firstfault.job.view import Checkpoint, PassedOver
 from firstfault.observe.motion import Motion
 from firstfault.observe.recorded import Recorded
 from firstfault.wire.messages import Duty, Heartbeat, Unheard
@@ -38,6 +38,7 @@ class Roster:
         self.step = 0  # the highest reported in this lineage
         self.checkpoint: Checkpoint | None = None
         self.checkpoint_folder = 0
+        self.passed_over: PassedOver | None = None
         self.listening_since_s = now_s
         self.missed_to = -1  # the latest epoch that opened before this coordinator was listening
         self.read_to_s = inf  # heartbeats that arrived after this may still be in a queue
@@ -76,7 +77,7 @@ class Roster:
     def begin_lineage(self, timing: Timing) -> None:
         self.set_timing(timing)
         self.motion.begin_lineage()
-        self.step, self.checkpoint = 0, None
+        self.step, self.checkpoint, self.passed_over = 0, None, None
 
     def hear(self, host: str, beat: Heartbeat, lineage: int, now_s: float) -> Heartbeat | None:
         """Returns the host's previous heartbeat."""
@@ -136,6 +137,8 @@ class Roster:
             self.checkpoint_troubles[host] = beat.checkpoint_trouble
         elif self.checkpoint_troubles:
             self.checkpoint_troubles.pop(host, None)
+        if (passed := beat.passed_over) and passed.checkpoint.lineage == lineage:
+            self.passed_over = max(passed, self.passed_over or passed)
         found = beat.checkpoint
         if found and found.lineage == lineage and (not self.checkpoint or found > self.checkpoint):
             self.checkpoint, self.checkpoint_folder = found, beat.checkpoint_folder

@@ -3,7 +3,7 @@
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 
-from firstfault.job.view import Checkpoint
+from firstfault.job.view import Checkpoint, PassedOver
 
 
 @dataclass(frozen=True)
@@ -22,3 +22,11 @@ class Supply:
     dead: Collection[int] = ()  # replicas of which a process has ended
     finished: Collection[int] = ()  # replicas of which every script has run to its end
     ended: Mapping[str, int] = field(default_factory=dict)  # writers that can tell `ended_below`
+    passed_over: PassedOver | None = None  # the latest
+
+    @property
+    def restore(self) -> Checkpoint | None:
+        """What the ranks of a full restart would load."""
+        if self.passed_over and self.passed_over.checkpoint == self.checkpoint:
+            return Checkpoint(self.passed_over.checkpoint.lineage, self.passed_over.step)
+        return self.checkpoint

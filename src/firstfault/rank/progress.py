@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from firstfault.evidence.comparisons import Comparison
 from firstfault.evidence.positions import BlockedOn, Op, RankState
-from firstfault.job.view import Checkpoint
+from firstfault.job.view import Checkpoint, PassedOver
 
 START_ALLOWANCE_S = 10.0  # beyond twice the job's `resync_s`, until a rank first publishes
 SLICE = " slice"  # follows the address of a GPU of which a rank has only a MIG instance
@@ -54,3 +54,4 @@ class Progress(Struct, frozen=True, array_like=True, gc=False):
     is_declared: bool = False  # the script itself has asked for its allowance
     whole_view: int = -1  # the latest in which it has decided a step that every member took
     checkpoint_path: bytes = b""  # of the folder in which it saves
+    passed_over: PassedOver | None = None  # the latest

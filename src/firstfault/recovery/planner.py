@@ -370,7 +370,7 @@ class Planner:
             replicas=tuple(sorted(replicas)),
             parked=tuple(sorted(placement.parked)),
             moves=dict(sorted(placement.moves.items())),
-            restore=self._supply.checkpoint if escalation else None,
+            restore=self._supply.restore if escalation else None,
             or_later=bool(ended),
             ended=ended,
             finished=tuple(sorted(replicas.intersection(self._supply.finished))),

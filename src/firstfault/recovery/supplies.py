@@ -83,6 +83,7 @@ class Supplies:
             unheard,
             checkpoint,
             lost_together=roster.lost_together(now_s),
+            passed_over=roster.passed_over,
             wall_ns=now.wall_ns,
             unfit={host for host in resting if is_unfit(host, state.job, state, roster, now_s)},
             unready={host for host in resting if not roster.beats[host].healthy},

@@ -16,7 +16,7 @@ from firstfault.evidence.positions import Probe
 from firstfault.job import hostlist
 from firstfault.job.diagnosis import Test, TestResult
 from firstfault.job.spec import Job
-from firstfault.job.view import Checkpoint, View
+from firstfault.job.view import Checkpoint, PassedOver, View
 
 PAST_STEP = 1 << 30
 MAX_UNRESOLVED = 256
@@ -137,6 +137,7 @@ class Heartbeat(Struct, frozen=True, array_like=True, gc=False, tag="heartbeat")
     unverified: str = ""  # why its ranks cannot be compared with those
     stuck: tuple[str, ...] = ()  # hosts that have acknowledged nothing of its ranks' for a while
     checkpoint_path: bytes = b""  # of the folder in which its ranks save
+    passed_over: PassedOver | None = None  # the latest
 
 
 class PackedJob(Struct, frozen=True, array_like=True):

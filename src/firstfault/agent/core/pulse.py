@@ -113,6 +113,7 @@ class Pulse:
             broken=self.broken,
             leaving=self.leaving,
             checkpoint_trouble=max([at.checkpoint_trouble for at in published], default=""),
+            passed_over=max(filter(None, (at.passed_over for at in current)), default=None),
             refusal=refusal,
             checkpoint_folder=folder,
             checkpoint_path=max([at.checkpoint_path for at in current], default=b""),
