@@ -1,6 +1,7 @@
 """Which posted lines convict the host that they are posted about."""
 
 from datetime import UTC, datetime
+from itertools import count
 from types import SimpleNamespace
 
 import pytest
@@ -43,7 +44,7 @@ LINK = "NVRM: Xid (PCI:0000:3b:00): 74, pid=0, NVLink: fatal error detected on l
 @pytest.fixture
 def site(tmp_path):
     """Its `post` stores the lines as a coordinator would, and gives those that convict."""
-    state = JobState()
+    state, clock_ns = JobState(), count(NOW_NS - 1000)
     folders = {"urgent": "urgent", "bulk": "bulk-0"}
     lanes = {
         lane: Segments(tmp_path / name, 1 << 20, 1 << 30, 60) for lane, name in folders.items()
@@ -66,10 +67,10 @@ def site(tmp_path):
         ask = WantCopies(1, "h0", posting.stream(posted), tuple(texts))
         held = [each for lane in lanes.values() for each in lane.with_hardware_of("h0")]
         stored = [replace(copy, text=texts[line]) for line, copy in copies.find([ask], held)[0]]
-        return posting.voided(stored, state), stored
+        return posting.voided(posted, stored, state), stored
 
     def events(posted):
-        return posting.events(posted, 0, state.slot, NOW_NS, *copies_of(posted))
+        return posting.events(posted, 0, state.slot, next(clock_ns), *copies_of(posted))
 
     def is_in_doubt(name, *lines):
         posted = Posted(id=name, host="h0", lines=lines)
@@ -97,12 +98,32 @@ def test_a_released_record_convicts_in_no_post_and_hides_no_later_one(site, stam
     assert site.post("b", first, second, third) == [third]
 
 
-def test_a_line_with_no_stamp_that_is_sent_again_under_a_new_id_only_starts_a_diagnosis(site):
-    assert site.post("a", LINK, XID) == [LINK, XID]
+def test_a_second_fault_that_reads_like_the_first_convicts_after_each_release(site):
+    for name in "abcdef":
+        assert site.post(name, LINK, XID) == [LINK, XID]
+        site.record(records.Release(("h0",)))
+        assert site.post(name, LINK, XID) == [] and not site.is_in_doubt(name, LINK, XID)
+
+
+def test_a_line_with_no_stamp_that_comes_in_every_round_convicts_only_once(site):
+    assert site.post("a", XID) == site.post("b", XID) == [XID]
+    site.record(records.Release(("h0",)))
+    assert [site.post(name, XID) for name in "cdefgh"] == [[]] * 6
+
+
+def test_a_line_with_no_stamp_that_its_monitor_repeats_only_starts_a_diagnosis(site):
+    assert site.post("a", LINK, XID) == site.post("again", LINK, XID) == [LINK, XID]
     site.record(records.Release(("h0",)))
     assert (site.is_in_doubt("a", LINK, XID), site.is_in_doubt("b", XID)) == (False, True)
     assert site.post("a", LINK, XID) == site.post("b", XID) == []
     assert site.post("c", other := XID.replace("3b", "5e")) == [other]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a second fault is posted just so")
+def test_a_line_with_no_stamp_that_is_first_sent_again_after_its_release_convicts_nobody(site):
+    site.post("a", XID)
+    site.record(records.Release(("h0",)))
+    assert site.post("b", XID) == []
 
 
 def test_only_a_line_that_a_copy_would_void_waits_for_stores_that_are_down(site):

@@ -31,7 +31,8 @@ class Hosts:
         self.removed: frozenset[str] = frozenset()  # from the pool, so they cannot offer themselves
         self.standings = Standings()
         self.released: dict[str, int] = {}  # host -> the slot of an operator's latest release
-        self.lately_released: dict[str, int] = {}  # and its stamp, unless it was missed
+        self.releases: dict[str, list[int]] = {}  # of all of them
+        self.lately_released: dict[str, int] = {}  # the latest's stamp, unless it was missed
         self.unrecorded: set[str] = set()  # of which it knew no fatal record
         self.echoed: dict[str, int] = {}  # host -> the stamp up to which link errors are explained
         self.diagnoses = Diagnoses()
@@ -140,6 +141,8 @@ class Hosts:
                 self.paths = {p: at for p, at in self.paths.items() if not {*p} & {*record.hosts}}
                 if not record.automatic:
                     self.released.update(dict.fromkeys(record.hosts, slot))
+                    for host in record.hosts:
+                        self.releases.setdefault(host, []).append(slot)
                     self.unrecorded = self.unrecorded.difference(record.hosts) | {
                         *record.unrecorded
                     }

@@ -10,6 +10,8 @@ from firstfault.evidence.events import Event
 from firstfault.store.messages import WantCopies
 from firstfault.store.reader import events_of
 
+LATEST = 3  # so that two are on one side of the last release
+
 Found = tuple[tuple[int, Event], ...]
 
 
@@ -18,23 +20,33 @@ def digest(line: str) -> int:
 
 
 def find(asks: Sequence[WantCopies], batches: Iterable[Batch]) -> list[Found]:
-    """For each ask and line: the post's own first copy, and the earliest other.
+    """For each ask and line: the post's own first copy, the earliest other, and the latest few.
 
     The asks are of one host, and share one pass, since a monitor may send many posts at once.
     """
-    found = [dict[tuple[int, bool], Event]() for _ in asks]
-    askers: dict[int, list[int]] = {}
-    for index, ask in enumerate(asks):
-        for line in ask.lines:
-            askers.setdefault(line, []).append(index)
+    sought = {line for ask in asks for line in ask.lines}
+    firsts: dict[int, dict[int, Event]] = {}  # by line, and then by stream
     for event in (e for batch in batches for e in events_of(batch) if e.role == "hardware"):
-        for index in askers.get(line := digest(event.text), ()):
-            key = line, event.incarnation == asks[index].incarnation
-            known = found[index].get(key, event)
-            found[index][key] = min(known, event, key=lambda each: (each.slot, each.wall_ns))
+        if (line := digest(event.text)) in sought:
+            streams = firsts.setdefault(line, {})
+            streams[event.incarnation] = min(streams.get(event.incarnation, event), event, key=_age)
+    ordered = {line: sorted(streams.values(), key=_age) for line, streams in firsts.items()}
+
+    def of(line: int, stream: int) -> list[Event]:
+        own, copies = firsts[line].get(stream), ordered[line]
+        others = [each for each in (*copies[:2], *copies[2:][-LATEST - 1 :]) if each is not own]
+        return [*([own] if own else []), *others[:1], *others[1:][-LATEST:]]
+
     return [
         tuple(
-            (line, replace(e, text="", snapshot=None, relayed=())) for (line, _), e in its.items()
+            (line, replace(each, text="", snapshot=None, relayed=()))
+            for line in ask.lines
+            if line in firsts
+            for each in of(line, ask.incarnation)
         )
-        for its in found
+        for ask in asks
     ]
+
+
+def _age(event: Event) -> tuple[int, int]:
+    return event.slot, event.wall_ns

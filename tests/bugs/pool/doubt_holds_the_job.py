@@ -24,6 +24,7 @@ def scenario(site):
     site.need("its ranks end", lambda: not site.ranks())
     post(site, "first")
     site.need("a quarantine", lambda: site.host("h1")["standing"] == "quarantined")
+    post(site, "repeat")
     site.must("release", "h1")
     time.sleep(3)
     site.must("start", "--wait", 0)

@@ -21,6 +21,7 @@ def scenario(site):
     site.trains()
     post(site, "first")
     site.need("a quarantine", lambda: site.host("h1")["standing"] == "quarantined")
+    post(site, "repeat")
     time.sleep(3)
     site.must("release", "h1")
     site.need("a refill", lambda: site.status()["epoch"] == 2)
