@@ -4,6 +4,7 @@ import pytest
 
 from firstfault import records
 from firstfault.agent.core.contract import Memory
+from firstfault.evidence.events import COVERED
 from tests.agent.driver import XID_79, Driver, orders
 from tests.decider.site import Site
 
@@ -66,3 +67,27 @@ def test_a_line_that_came_after_the_release_while_its_agent_was_down_convicts():
     driver.do("on_message", "c0", orders(5, released={"s0": 5}))
     driver.wait(1)
     assert driver.beat.broken
+
+
+@pytest.mark.parametrize(
+    ("history", "is_in_doubt"),
+    [
+        (["release", 79, 79], True),
+        ([79, "release", 79], True),
+        (["release", 0, 79], False),
+        ([0, 79, "release"], False),
+        (["orders", 79], False),
+    ],
+    ids=str,
+)
+def test_a_gauge_that_a_lost_disk_may_have_known_gets_a_released_host_tested(history, is_in_doubt):
+    driver = Driver(host="s0")
+    for each in history:
+        if isinstance(each, str):
+            driver.do("on_message", "c0", orders(2, released={"s0": 2 * (each == "release")}))
+        else:
+            line = f'DCGM_FI_DEV_XID_ERRORS{{gpu="2",Hostname="s0"}} {each}'
+            driver.do("on_lines", [line], monitor=True)
+    driver.wait(1)
+    assert driver.beat.broken != is_in_doubt
+    assert not is_in_doubt or (COVERED, 2) in [(each.kind, each.slot) for each in driver.events()]

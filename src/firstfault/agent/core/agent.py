@@ -42,7 +42,7 @@ from firstfault.agent.core.reporter import Reporter
 from firstfault.agent.core.stillness import Pauses
 from firstfault.agent.core.supervisor import Supervisor
 from firstfault.agent.core.tester import Tester
-from firstfault.agent.core.triage import Triage
+from firstfault.agent.core.triage import FIRST_SCRAPE_S, Triage
 from firstfault.agent.core.vitals import Vitals
 from firstfault.effects import Now
 from firstfault.evidence.batch import Batch
@@ -101,6 +101,8 @@ class Agent:
         self._triage = Triage(
             settings.host, classify, self._recorder, self._reporter, self._ports, self._hardware,
         )  # fmt: skip
+        if not memory.slot:
+            self._triage.is_new_until_s = now.mono_s + FIRST_SCRAPE_S
         self._orders: Orders | None = None
         self._view = memory.view
         adopted = tuple((started.rank, started.generation) for started in memory.started)
@@ -433,7 +435,8 @@ class Agent:
             # A new agent reads no backlog, so its records came after any release. Coordinators
             # would take their slot of 0 to say otherwise.
             for event in list(self._recorder.faults) if released else ():
-                if event.incarnation == self._recorder.incarnation and event.is_fatal_record:
+                is_own = event.incarnation == self._recorder.incarnation
+                if is_own and event.is_fatal_record and not self._triage.doubts(event.text, now):
                     self._triage.convict(event.kind, event.text, now)
         self._triage.has_caught_up = True
         self._triage.forget_echoes(orders.echoed.get(self._settings.host, -1))

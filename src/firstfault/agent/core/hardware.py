@@ -41,6 +41,7 @@ ADAPTER_FAULT = "nic_fatal"
 CONTAINED_FOR_S = 60.0
 LINK_EVERY_S = 2.0  # each of a GPU's links logs its own error
 MAX_GAUGES = 64
+MAX_SERIES = 4096
 MAX_NOTED_CHARS = 500  # it goes into every report
 
 _GAUGE = re.compile(r"\b(DCGM_FI_\w+)\{(.*)\} (\d+)")
@@ -59,6 +60,7 @@ class Hardware:
         self.fatal_slot = memory.fatal_slot
         self.fatal, self.fatal_epoch = memory.fatal, memory.fatal_epoch
         self.deferred, self.links = memory.deferred, memory.links
+        self._seen: set[tuple[str, str]] = set()  # series, so that any other value is a change
         self._link_told_at_s = -inf
         self.changed = False  # since the core last remembered it
 
@@ -84,9 +86,11 @@ class Hardware:
             gauges=tuple(self._gauges),
         )
 
-    def follow_gauge(self, line: str) -> None:
+    def follow_gauge(self, line: str, is_new_here: bool) -> None:
         """For a monitor's line with no fault. Once a gauge is reset, it can show a new one."""
-        shown = _gauge(line) if self._gauges else None
+        shown = _gauge(line) if self._gauges or is_new_here else None
+        if shown and is_new_here and len(self._seen) < MAX_SERIES:
+            self._seen.add(_series(shown))
         if shown and (not int(shown.value) or _series(shown)[0] == _LAST_XID):
             for each in [g for g in self._gauges if _series(g) == _series(shown)]:
                 self._gauges.remove(each)
@@ -167,6 +171,14 @@ class Hardware:
         self._gauges.append(shown)
         self.changed = True
         return False
+
+    def may_be_old(self, reading: Reading, line: str) -> bool:
+        """For an agent that is new here: whether it is a gauge that was not seen to change."""
+        shown = _gauge(line) if "gauge" in reading.fields else None
+        if shown is None or _series(shown) in self._seen or len(self._seen) >= MAX_SERIES:
+            return False
+        self._seen.add(_series(shown))
+        return True
 
     def _convicts(self, reading: Reading, idle: bool) -> bool:
         if reading.kind == CONTAINED:

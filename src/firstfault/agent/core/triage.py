@@ -30,6 +30,7 @@ from firstfault.evidence.subject import is_about
 
 MAX_URGENT_LINES_PER_S = 16
 KILL_RECORD_S = 5.0  # how long the kernel's record of a kill may precede the exit
+FIRST_SCRAPE_S = 600.0  # by when an exporter has shown each gauge to a new agent
 # With the hardware role, these are the lines that change what is known of the host.
 _OF_THE_HOST = frozenset({"port_up", DRAIN_ADVISED, *KILLS})
 
@@ -60,6 +61,8 @@ class Triage:
         self._errors = (0, 0)  # an epoch, and the lines read in it that were not benign
         self._is_news = False  # a fatal line has been read that was not of the backlog
         self._fatal_in_backlog = ""  # the latest such line
+        self.is_new_until_s = -inf  # it began with no memory, and may not have seen each gauge
+        self._was_released = False  # before this agent's first orders
         self.has_caught_up = False  # the agent has had orders, so its logs' backlog is read
         self.hosts: tuple[str, ...] = ()  # the job's
 
@@ -113,7 +116,7 @@ class Triage:
                 self._recorder.bulk("benign", "quoted", line, -1, epoch, now)
                 continue
             if monitor and not of_the_host and is_about(reading, self._host):
-                self._hardware.follow_gauge(line)
+                self._hardware.follow_gauge(line, now.mono_s < self.is_new_until_s)
             errors += reading.role != "benign" and current
             if not (of_the_host and self._take_in(Clue(reading, line, now.mono_s), idle, now)):
                 telling = current and reading.kind not in OF_SHARED_STORAGE
@@ -137,6 +140,7 @@ class Triage:
         is diagnosed instead.
         """
         hardware = self._hardware
+        self._was_released |= not self.has_caught_up
         if self._fatal_in_backlog and not self.has_caught_up:
             self._record_with_snapshot(COVERED, self._fatal_in_backlog, now, None)
         if not (is_unrecorded and self._is_news and hardware.broken):
@@ -144,6 +148,14 @@ class Triage:
             self._reporter.noted, self._is_news = hardware.noted, False
         elif hardware.fatal:
             self.repeat(hardware.fatal, now)
+
+    def doubts(self, line: str, now: Now) -> bool:
+        """A release may have covered a gauge that a lost disk remembered. Its host is diagnosed."""
+        if not (self._was_released and now.mono_s < self.is_new_until_s):
+            return False
+        if may_be_old := self._hardware.may_be_old(self._classify(line), line):
+            self._record_with_snapshot(COVERED, line, now, None)
+        return may_be_old
 
     def forget_echoes(self, to_ns: int) -> None:
         self._hardware.forget_echoes(to_ns)
@@ -177,6 +189,8 @@ class Triage:
         if reading.kind not in ("port_down", "port_up"):
             if self._hardware.is_stale(clue):
                 return False
+            if self.doubts(clue.line, now):
+                return True
             was_broken = self._hardware.broken
             is_recorded = self._weigh(clue, idle, now)
             self._is_news |= self.has_caught_up and self._hardware.broken and not was_broken
