@@ -276,6 +276,18 @@ def test_an_unchanged_script_starts_again_without_a_dead_host_though_a_verdict_n
     assert site.state.aside["h1"].standing == "absent" and not site.state.held()
 
 
+def test_a_job_that_began_on_a_dead_host_is_at_no_time_held_beside_a_ready_spare():
+    site = Site.training(elastic=False, max_full_restarts=0, join_timeout_s=600.0)
+    site.stop()
+    site.lose_agent("h1")
+    site.start()
+    site.choose(records.Ruling(verdict_of(finding("h1", "absent")), b"", held="it may resume"))
+    for _ in range(90):
+        site.wait(1)
+        assert not site._decider.live(site._now()).blocked
+    assert [plan.moves for plan in site.state.plans] == [{1: "spare0"}]
+
+
 def test_the_record_of_a_host_that_was_replaced_unseen_refines_that_verdict():
     site = Site.training()
     unseen = verdict_of(finding("h2", "stuck"))

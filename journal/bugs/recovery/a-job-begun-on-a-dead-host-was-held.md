@@ -10,4 +10,6 @@
 
 **Test.** `test_an_unchanged_script_starts_again_without_a_dead_host_*` in `tests/decider/test_places.py`, seen to fail without the fix.
 
-**Limit.** It comes after `join_timeout_s`, and until then the job reads as held.
+**It still read as held**, from the verdict until `join_timeout_s` (K76), and a `run` ends on a hold. The verdict's own plan now starts
+the job again, if it has never trained and no root has started a rank. `test_a_job_that_began_on_a_dead_host_is_at_no_time_held_*` in the
+same file fails without that.

@@ -22,6 +22,7 @@ class Supply:
     dead: Collection[int] = ()  # replicas of which a process has ended
     finished: Collection[int] = ()  # replicas of which every script has run to its end
     ended: Mapping[str, int] = field(default_factory=dict)  # writers that can tell `ended_below`
+    unstarted: Collection[str] = ()  # holders that are silent, and have run no rank of this job
     passed_over: PassedOver | None = None  # the latest
 
     @property

@@ -90,7 +90,11 @@ class Planner:
             if not finding.hosts and not (finding.failure and finding.failure.followed_rank):
                 # Without this replica, the next would be given the same batch.
                 return Hold(finding.summary, AFTER_A_FIX)
-        return self._restart("stalled_healing" if healing else "failure", reason)
+        plan = self._restart("stalled_healing" if healing else "failure", reason)
+        if isinstance(plan, Hold) and self._roots and self._roots.issubset(self._supply.unstarted):
+            anew = self.for_unstarted(sorted(self._roots))  # which no limit on restarts bars
+            return anew if isinstance(anew, Plan) else plan
+        return plan
 
     def suspects_needed(self) -> Suspect | None:
         """For a restart that lacks hosts: the origins that it could use if they passed their tests.

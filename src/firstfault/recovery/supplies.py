@@ -29,6 +29,22 @@ def is_unfit(host: str, job: Job, state: JobState, roster: Roster, now_s: float)
     return is_idle and (is_broken or is_leaving or not state.is_fit(host, beat, job))
 
 
+def has_begun(state: JobState, roster: Roster) -> bool:
+    """Whether a step has been trained since every rank was last started."""
+    restore = state.view.restore
+    return state.has_trained or roster.step > (restore.step if restore else 0)
+
+
+def owes_ranks(host: str, state: JobState, roster: Roster) -> bool:
+    """Whether the job waits for ranks that this host is not known to have started."""
+    view, beat = state.view, roster.beats.get(host)
+    if not (beat or state.job.elastic) and view.lineage <= roster.missed_to:
+        return False  # it may run a script that never communicates, and so never trains
+    begun = {(duty.replica, duty.generation) for duty in (beat.duties if beat else ())}
+    replicas = filter(view.trains, state.replicas_on([host]))
+    return any((replica, view.generation(replica)) not in begun for replica in replicas)
+
+
 def being_checked(state: JobState, roster: Roster, now_s: float) -> list[str]:
     """Holders that the job waits for, and whose ranks start once their health checks end."""
     return [
@@ -78,6 +94,7 @@ class Supplies:
         checkpoint = max(filter(None, (roster.checkpoint, state.checkpoint)), default=None)
         # A host with no ranks is in `idle`, and one with a rank that has ended is in `phases`.
         resting = [h for h in (*roster.idle, *roster.phases, *roster.leaving) if h in state.places]
+        awaited = () if state.has_ever_trained or has_begun(state, roster) else unheard
         return Supply(
             ready,
             unheard,
@@ -89,6 +106,7 @@ class Supplies:
             unready={host for host in resting if not roster.beats[host].healthy},
             dead=set(self._parts_that_are("down", "terminated")),
             finished=self.finished(),
+            unstarted={host for host in awaited if owes_ranks(host, state, roster)},
             ended=self._ended_writers(now_s),
         )
 

@@ -6,7 +6,7 @@ says why it starts none, or a majority has not heard that agent for `policy.join
 
 from firstfault.observe.roster import Roster
 from firstfault.recovery.state import JobState
-from firstfault.recovery.supplies import is_unfit
+from firstfault.recovery.supplies import has_begun, is_unfit, owes_ranks
 
 
 class Unstarted:
@@ -16,8 +16,7 @@ class Unstarted:
 
     def hosts(self, now_s: float) -> list[str]:
         state, roster, view = self._state, self._roster, self._state.view
-        has_stepped = roster.step > (view.restore.step if view.restore else 0)
-        if state.has_trained or has_stepped or roster.is_deaf(now_s):
+        if has_begun(state, roster) or roster.is_deaf(now_s):
             return []
         if self._since[0] != view.lineage:
             self._since = view.lineage, now_s
@@ -31,13 +30,5 @@ class Unstarted:
                 unheard_s.get(host, 0.0) >= limit_s
                 or is_unfit(host, state.job, state, roster, now_s)
             )
-            and self._owes_ranks(host)
+            and owes_ranks(host, state, roster)
         ]
-
-    def _owes_ranks(self, host: str) -> bool:
-        view, beat = self._state.view, self._roster.beats.get(host)
-        if not (beat or self._state.job.elastic) and view.lineage <= self._roster.missed_to:
-            return False  # it may run a script that never communicates, and so never trains
-        begun = {(duty.replica, duty.generation) for duty in (beat.duties if beat else ())}
-        replicas = filter(view.trains, self._state.replicas_on([host]))
-        return any((replica, view.generation(replica)) not in begun for replica in replicas)
