@@ -1,6 +1,7 @@
 """Which hosts are tested together, by one coordinator whose hosts answer at once."""
 
 import pytest
+from msgspec.structs import replace
 
 from firstfault import records
 from firstfault.effects import Now
@@ -140,7 +141,8 @@ def test_exchanges_that_fail_across_a_cut_convict_nobody(cut, expected):
         return "failed"
 
     pool = Pool(outcome, spares=4)
-    pool.fail(verdict("h3", trouble="stuck"))
+    plan = pool.planner({1: (hang := verdict("h3", trouble="stuck"))}).for_failure()
+    pool.apply(records.Ruling(hang, b"", replace(plan, moves=plan.moves | {2: "spare1"})))
     while "h3" not in pool.state.hosts.diagnoses.latest:
         pool.run(0.25)
         assert pool.now_s < 60

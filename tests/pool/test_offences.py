@@ -136,19 +136,20 @@ def test_nor_do_those_of_hosts_that_went_in_one_moment():
     assert cluster.laggards.upsets == {}
 
 
-@pytest.mark.parametrize(
-    "has_an_idle_neighbour",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="no third side"))],
-)
+@pytest.mark.parametrize("has_an_idle_neighbour", [True, False])
 def test_spares_behind_a_bad_switch_convict_nobody(has_an_idle_neighbour):
     def outcome(host, test):
-        return "failed" if test.peer and host[0] != test.peer[0] else "passed"
+        return "failed" if is_bad and test.peer and host[0] != test.peer[0] else "passed"
 
-    pool = Pool(outcome, spares=4)
+    pool, is_bad = Pool(outcome, spares=4), True
     plan = pool.planner({1: HANG}).for_failure()
     moves = plan.moves | ({2: "spare1"} if has_an_idle_neighbour else {})
     pool.apply(records.Ruling(HANG, b"", replace(plan, moves=moves)))
     pool.run(10)
+    if not has_an_idle_neighbour:  # its own adapter may be the cause, so it waits
+        assert pool.state.aside["h3"].standing == "suspect"
+        is_bad = False
+        pool.run(30)
     assert pool.state.host_state("h3") == "probation"
 
 

@@ -51,6 +51,21 @@ def test_a_host_that_stays_out_of_reach(trouble, outcome, returns):
     assert (len(pool.orders), pool.state.aside["h3"].returns) == (1, returns)
 
 
+LOOKS_ALIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="so does a dead switch")
+
+
+@pytest.mark.parametrize("cause", ["a switch", pytest.param("its adapter", marks=LOOKS_ALIKE)])
+def test_a_host_that_nobody_reaches_does_not_stay_fenced(cause):
+    pool = Pool(lambda host, test: "failed" if test.peer and pool.cut else "passed", spares=1)
+    pool.cut.add("h3")
+    pool.fail(verdict("h3", trouble="stuck"))
+    pool.run(PATIENCE_S + 10, every_s=0.5)
+    if cause == "a switch":
+        pool.cut.clear()
+    pool.run(60, every_s=0.5)
+    assert pool.state.host_state("h3") == ("probation" if cause == "a switch" else "quarantined")
+
+
 def test_a_struck_spare_that_gets_a_place_first_is_tested_once_it_is_idle_again():
     pool = Pool(spares=1)
     pool.fail(verdict("h3", sound=True))

@@ -12,4 +12,5 @@ and never becomes healthy.
 **Test.** `test_a_host_that_stays_out_of_reach` in `tests/pool/test_owed.py`, seen to fail without the fix.
 
 **Still open.** If it passes those, it stays fenced and is not drained. The only host behind a dead switch looks the same, and the job does
-not know where spares are.
+not know where spares are. `test_a_host_that_nobody_reaches_does_not_stay_fenced` has both runs, with the same heartbeats and results until the
+switch is mended. Any limit of time that drains the one would drain the other, so the broken adapter is its expected failure.

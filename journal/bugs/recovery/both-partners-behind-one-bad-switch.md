@@ -12,5 +12,10 @@ beside the suspect a moment ago.
 
 **Test.** `test_spares_behind_a_bad_switch_convict_nobody` in `tests/pool/test_offences.py`, seen to fail without the fix.
 
-**Still open** where only spares are idle, as the same test's expected failure shows. Three hosts cannot tell a bad adapter on one side from
-a bad uplink on the other, and a host that trains cannot take part in an exchange.
+**Where only spares are idle.** Three hosts cannot tell a bad adapter on one side from a bad uplink on the other, and a host that trains
+cannot take part in an exchange. We first left that case convicting. But evidence that cannot tell is what `inconclusive` is for: the host
+now stays fenced, and is tried again until the switch is mended or a neighbour is idle. The same test shows it, and had been an expected failure.
+
+Passing it would give a place to a host that may have a dead adapter. A quarantine with no drain would keep a sound host out after the repair.
+
+**Cost.** With only spares idle, a host whose adapter carries TCP and not the job's transport is not drained by itself. `why` says what failed.

@@ -226,12 +226,14 @@ class Conductor:
         aside = self._state.hosts.standings.aside
         reached, conclusions = self._reached(diagnosis.members, now_s), {}
         is_uncut = self._is_uncut.get(diagnosis.number) and reached.issuperset(diagnosis.members)
+        spares = {host for host in diagnosis.members if host not in self._state.job.hosts}
         for host, wanted in (each for each in diagnosis.wanted.items() if each[0] not in busy):
             conclusions[host] = trial.conclusion(
                 host,
                 is_reached=host in reached,
                 was_cut=not is_uncut,
                 may_retry=is_fenced(aside.get(host)) and not wanted.tries,
+                far=() if host in spares else spares,
             )
             if self._is_overdue(host, now_s):
                 why = f"{self._why_unfit(now_s)(host)} after {PATIENCE_S / 60:g} minutes"

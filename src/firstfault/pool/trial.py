@@ -12,7 +12,7 @@ path's. A member that has dropped out counts for nothing, so its death convicts 
 All of it follows from the results so far. So any coordinator asks for the same test next.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Container, Iterator, Mapping
 from itertools import combinations
 
 from msgspec.structs import replace
@@ -89,12 +89,19 @@ class Trial:
         return "failed" if outcomes == {"failed"} else "inconclusive"
 
     def conclusion(
-        self, host: str, *, is_reached: bool, was_cut: bool, may_retry: bool
+        self,
+        host: str,
+        *,
+        is_reached: bool,
+        was_cut: bool,
+        may_retry: bool,
+        far: Container[str] = (),
     ) -> Conclusion:
         """A host `is_reached` if it answers the probes of those that train.
 
         One that does not may only be behind a dead switch. So may its partners, which then still
         pass with each other: exchanges convict nobody if any member `was_cut` off at any time.
+        Nor do they if all its partners are `far` from it, since a switch may pass only probes.
         """
         mishap = self._mishap(host, (*_FIRST, "site"))
         if mishap and mishap.outcome == "failed":
@@ -109,6 +116,8 @@ class Trial:
             failed = f"exchanges with {brief(sound)} failed"
             if was_cut:
                 return Conclusion("inconclusive", f"{failed}, but the network was cut meanwhile")
+            if all(peer in far for peer in sound):
+                return Conclusion("inconclusive", f"{failed}, but those spares may share a switch")
             return Conclusion("failed", f"{failed}, and theirs pass")
         if not is_reached:
             return Conclusion("inconclusive", "no other host was shown to reach it")
