@@ -54,8 +54,9 @@ def join(
     pause = Interlude.starting(runtime)
     try:
         _check(runtime.job, checkpoint_steps, keep_checkpoints, reduce_over)
-        folder = Checkpoints(Path(checkpoints).absolute(), keep_checkpoints, runtime)
-        runtime.position.publish(checkpoint_folder=folder.path_hash)
+        root = Path(checkpoints).absolute()
+        folder = Checkpoints(root, keep_checkpoints, runtime)
+        runtime.position.publish(checkpoint_folder=folder.path_hash, checkpoint_path=bytes(root))
         runtime.on_view = lambda view: folder.show(view) if runtime.driver.trained else None
         runtime.start()
         watch.send_sections_to(runtime.tracker.declared_section)
