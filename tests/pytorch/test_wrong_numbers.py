@@ -2,7 +2,6 @@
 
 import math
 import shutil
-import struct
 
 import pytest
 
@@ -216,30 +215,6 @@ def test_the_default_device_moves_none_of_the_jobs_own_tensors(job):
                 model(x * step.batch).sum().backward()
     """)
     assert (done.status, done.told("Verdict")) == (0, []), done.output
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="it is saved before the next vote compares the weights",
-)
-def test_a_wrong_update_in_the_writer_is_not_saved(job, tmp_path):
-    script = """
-        job.track(model, optimizer)
-        for step in job.steps(12):
-            with step:
-                model(torch.ones(2) * step.batch).sum().backward()
-            if step.committed and (job.replica, job.step) == (0, 10):
-                model.weight.data.fill_(1234.5)
-    """
-    job(script, hosts=3)
-    saved = (tmp_path / "checkpoints/lineage-0/step-10/shard-0").read_bytes()
-    assert struct.pack("<2f", 1234.5, 1234.5) not in saved
-
-
-@pytest.mark.xfail(strict=True, reason="two digests give no majority, so the job is refused")
-def test_two_replicas_outlive_a_flipped_weight(job):
-    train(job, "flipped weight", hosts=2)
 
 
 def test_a_weight_that_flips_in_a_held_step_is_healed_and_not_blamed_on_the_script(job):

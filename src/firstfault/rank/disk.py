@@ -43,6 +43,18 @@ class Disk:
 
     def create(self, path: str, write: Stream) -> None:
         """Leaves a file that is already there as it is. The data is never held in memory."""
+        with self._written(path, write) as temporary:
+            self.link(temporary, path)
+
+    def replace(self, path: str, write: Stream) -> None:
+        """A reader finds the old file or the new one, and never none."""
+        with self._written(path, write) as temporary:
+            os.link(temporary, second := f"{temporary}.new")
+            os.replace(second, self.root / path)
+        self.sync(path)
+
+    @contextmanager
+    def _written(self, path: str, write: Stream) -> Iterator[str]:
         folder = (self.root / path).parent
         folder.mkdir(parents=True, exist_ok=True)
         with tempfile.NamedTemporaryFile(dir=folder, prefix=".") as temporary:
@@ -55,7 +67,7 @@ class Disk:
             file.write(header)
             file.flush()
             os.fsync(file.fileno())
-            self.link(temporary.name, path)
+            yield temporary.name
 
     def link(self, existing: str, path: str) -> None:
         """Gives a file another name, unless that is taken."""
