@@ -71,21 +71,27 @@ def _read_memory(path: Path) -> Memory | None:
     return memory
 
 
+def _lock(folder: Path) -> int:
+    lock = os.open(folder / "lock", os.O_RDWR | os.O_CREAT, 0o600)
+    try:
+        fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        os.close(lock)
+        raise StateError(f"another agent is using {folder}") from None
+    return lock
+
+
 class Spool:
     def __init__(self, folder: Path) -> None:
         self._folder = folder
         self._path = folder / "spool.log"
-        self._lock = os.open(folder / "lock", os.O_RDWR | os.O_CREAT, 0o600)
-        try:
-            fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            os.close(self._lock)
-            raise StateError(f"another agent is using {folder}") from None
+        self._lock = _lock(folder)
         self._file = LogFile(self._path, "spool")
         self._failing = self._is_behind = False
         self._unwritten: Memory | None = None
         self._waiting_bytes = 0
         self.waiting: dict[_Done, Batch] = {}
+        self._unspooled: set[_Done] = set()  # of those, the ones that the disk refused
         self.bookmarks: Bookmarks | None = None
         for record in map(_decode, self._file.take_recovered()):
             self._apply(record)
@@ -96,6 +102,7 @@ class Spool:
     def remember(self, memory: Memory, sync: bool) -> None:
         self._unwritten = memory
         with self._best_effort():
+            self._keep_lock()
             try:
                 replace_file(self._folder / "memory", _encode(memory), sync)
             except OSError:
@@ -139,8 +146,15 @@ class Spool:
     def _write(self, record: Batch | _Done | Bookmarks) -> None:
         self._apply(record)
         was_behind, self._is_behind = self._is_behind, True
+        if self._unspooled and isinstance(record, Bookmarks):
+            return  # a successor must read those lines again
         with self._best_effort():
-            self._file.append([_encode(record)], sync=False)
+            try:
+                self._file.append([_encode(record)], sync=False)
+            except OSError:
+                if isinstance(record, Batch):
+                    self._unspooled.add(_Done(record.incarnation, record.lane, record.first))
+                raise
             self._is_behind = was_behind
             if self._file.size_bytes > 2 * self._waiting_bytes + MAX_DEAD_BYTES:
                 self._compact()
@@ -153,8 +167,17 @@ class Spool:
             self._waiting_bytes += len(record.payload)
         elif batch := self.waiting.pop(record, None):
             self._waiting_bytes -= len(batch.payload)
+            self._unspooled.discard(record)
+
+    def _keep_lock(self) -> None:
+        """Call before a file is replaced. A folder that was emptied may be another agent's now."""
+        path = self._folder / "lock"
+        if not (path.exists() and os.path.samestat(os.fstat(self._lock), path.stat())):
+            former, self._lock = self._lock, _lock(self._folder)
+            os.close(former)
 
     def _compact(self) -> None:
+        self._keep_lock()
         draft = self._folder / "spool.new"
         draft.unlink(missing_ok=True)
         kept = [*self.waiting.values(), *([self.bookmarks] if self.bookmarks else [])]
@@ -167,6 +190,7 @@ class Spool:
             raise
         self._file.close()
         self._file = fresh
+        self._unspooled.clear()
 
     @contextmanager
     def _best_effort(self) -> Iterator[None]:
