@@ -96,6 +96,14 @@ def test_a_lone_coordinator_does_not_decide_the_slots_of_a_hole_again(tmp_path, 
         Server(load_config(tmp_path / "one.toml"), "c0", Machine(), *[print] * 3)
 
 
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="those records have no other copy")
+def test_a_lone_coordinator_starts_over_a_hole(tmp_path, ledger):
+    (tmp_path / "one.toml").write_text('[[coordinator]]\nname = "c0"\ndata = "data"\n')
+    with_a_damaged_volume(tmp_path / "data", ledger)
+    server = Server(load_config(tmp_path / "one.toml"), "c0", Machine(), *[print] * 3)
+    assert len(server._core.entries) == 3
+
+
 @pytest.mark.parametrize("zeroed_bytes", [8, 60])
 def test_a_lone_coordinator_does_not_take_a_log_with_no_start_for_a_new_one(
     tmp_path, ledger, zeroed_bytes

@@ -118,12 +118,13 @@ def test_a_batch_that_expired_at_its_peer_does_not_hold_reads_back_for_ever():
     assert site.confirms()
 
 
+@pytest.mark.parametrize("first_s", [100, 10**6])  # or by a clock that was far ahead
 @pytest.mark.parametrize("expires_first", [True, False])
-def test_a_post_that_is_made_again_is_fetched_where_its_twin_has_expired(expires_first):
+def test_a_post_that_is_made_again_is_fetched_where_its_twin_has_expired(expires_first, first_s):
     def expire(name):
         site.stores[name].forget(Holdings.of([site.disks[name].pop()]))
 
-    site, (first, again) = Stores(), (replace(batch(), posted_s=at_s) for at_s in (100, 200))
+    site, (first, again) = Stores(), (replace(batch(), posted_s=at_s) for at_s in (first_s, 200))
     site.give(first, *site.names)
     for name in site.names[not expires_first :]:
         expire(name)
@@ -136,6 +137,28 @@ def test_a_post_that_is_made_again_is_fetched_where_its_twin_has_expired(expires
     assert site.is_confirmed and site.disks["c0"] == [again]
     expire("c0")
     assert site.confirms(), "that very post is not fetched back"
+
+
+def test_copies_of_a_post_with_unequal_stamps_do_not_go_round_for_ever():
+    site = Stores()
+    for at_s, name in enumerate(site.names, 100):
+        site.give(replace(batch(), posted_s=at_s), name)
+    for name in site.names * 3:
+        site.stores[name].forget(Holdings.of(site.disks[name]), keep_s=60)
+        site.disks[name].clear()
+        for _ in range(20):
+            site.now_s += 1
+            for each, store in site.stores.items():
+                site.carry_out(each, store.tick(site.now))
+                store.forget(Holdings(), keep_s=60)  # other segments expire meanwhile
+    assert not any(site.disks.values())
+
+
+def test_a_store_that_has_lost_batches_acknowledges_none_though_its_coordinator_votes():
+    site = Stores()
+    site.give(batch(1), "c0")
+    site.stores["c0"].give_up()
+    assert not site.stores["c0"].on_batch("h0", batch(1)) + site.stores["c0"].set_serving(True)
 
 
 def test_a_repeated_post_that_only_one_store_still_has_comes_to_be_held_by_a_majority():

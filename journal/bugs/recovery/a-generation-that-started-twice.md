@@ -16,3 +16,9 @@ that one that was answers first.
 
 **Costs and limits.** A rank that has not yet trained can still start twice if no coordinator that answers in those 2 s
 ever heard of it. Closing that would take a ledger record before each start.
+
+**Why no rule can close it.** In one run an agent gets its orders, starts a rank, and loses its disk before its next heartbeat. In another
+it loses its disk just before the start. Coordinators hear the same in both, and the next agent finds the same empty folder. To refuse
+both needs a coordinator that remembers having sent the orders, but any coordinator may send them, and that one may be down. So the start
+would have to be claimed from a majority first, which is a new step in the protocol for each of 3,072 hosts.
+`tests/decider/test_unheard_starts.py` is the expected failure.

@@ -18,7 +18,6 @@ stores could swap two copies for ever.
 
 **Cost.** A post takes 310 bytes of a gateway's memory in place of 243 (300,000 posts, by `tracemalloc`).
 
-**What is left.** If the first post was stamped by a clock that was ahead by more than the whole retention time, a store that
-misses the second still does not fetch it until it restarts.
+**What that left.** A first post that was stamped far ahead still kept the second out, so [stamps are now compared for equality](a-post-stamped-in-the-future.md).
 
 **Test.** `test_a_post_that_is_made_again_is_fetched_where_its_twin_has_expired` in `tests/store/test_census.py`.

@@ -27,9 +27,10 @@ class LedgerDisk:
         core: CoordinatorCore,
         machine: Machine,
         carry_out: Callable[[Sequence[Effect]], None],
-        on_damage: Callable[[str], None],
+        on_damage: Callable[[], None],
     ) -> None:
-        self._on_damage = on_damage
+        """After `on_damage`, `damage` says what is lost, and the coordinator must start again."""
+        self.damage, self._on_damage = "", on_damage
         self._files, self._core, self._machine, self._carry_out = files, core, machine, carry_out
         self._writer, self._other = DiskThread(), DiskThread()  # no vote waits for a snapshot
         self._reading: set[str] = set()  # peers; each has at most one read of a volume queued
@@ -57,7 +58,8 @@ class LedgerDisk:
     def _recalled(self, peer: str, volume: Volume | OSError) -> None:
         self._reading.remove(peer)
         if isinstance(volume, LostVolume):
-            self._on_damage(str(volume))
+            self.damage = str(volume)
+            self._on_damage()
         elif isinstance(volume, OSError):
             _log.warning("cannot read the ledger for a peer", error=str(volume))
         else:

@@ -39,6 +39,7 @@ from firstfault.store.messages import Confirm, Enquiry, LoadPage, Store, WantCop
 from firstfault.store.segments import URGENT_FOLDER, URGENT_SEGMENT_BYTES, Segments, bulk_folder
 from firstfault.store.status import StoreStatus
 from firstfault.wire.frames import frame
+from firstfault.wire.lives import excused
 from firstfault.wire.messages import Ack
 from firstfault.wire.network import Network
 from firstfault.wire.peers import Peer
@@ -60,10 +61,13 @@ class Server:
         on_superseded: Callable[[], None],
         on_damage: Callable[[str], None],
     ) -> None:
-        """`on_lost` is told of a child process that has ended, and `on_damage` of a file's loss."""
+        """`on_lost` is told of a child process that has ended.
+
+        `on_damage` is told of a file's loss once the coordinator can start again at no cost.
+        """
         me = config.coordinator(name)
         self._config, self._machine, self._on_superseded = config, machine, on_superseded
-        self._on_damage = on_damage
+        self._on_damage, self._has_met_damage = on_damage, False
         files = LedgerFiles(me.data, machine.disk)
         segments = Segments(
             me.data / URGENT_FOLDER,
@@ -89,7 +93,9 @@ class Server:
         )
         self._core.ledger.member.files_are_whole = None
         _refuse_a_lone_gap(self._core, me.data, files)
-        self._ledger_disk = LedgerDisk(files, self._core, machine, self._carry_out, on_damage)
+        self._ledger_disk = LedgerDisk(
+            files, self._core, machine, self._carry_out, self._tell_core_of_stores
+        )
         self._served = ServedLives(me.data, self._core.ledger, self._on_served)
         self._store_disk = StoreDisk(
             segments, self._core.store, self._on_stored, self._on_loaded, self._tell_core_of_stores
@@ -187,8 +193,6 @@ class Server:
         self._call_server.on_question(question)
 
     def _on_report(self, status: StoreStatus) -> None:
-        if status.damage:
-            self._on_damage(status.damage)
         self._reports.hear(status, self._machine.now().mono_s)
         self._tell_core_of_stores()
 
@@ -206,8 +210,8 @@ class Server:
 
     def _tell_core_of_stores(self) -> None:
         core, (urgent, *bulk) = self._core, self._stores()
-        if urgent.damage:
-            self._on_damage(urgent.damage)
+        if damage := next(filter(None, (s.damage for s in (urgent, *bulk))), ""):
+            self._start_again(damage, bulk)
         core.ledger.store_trouble = next(filter(None, (s.trouble for s in (urgent, *bulk))), "")
         core.membership.gateways = {s.folder: (s.settled, s.unrepaired) for s in bulk}
         self._ledger_disk.review()
@@ -215,6 +219,16 @@ class Server:
         folders = [each.is_whole for each in (urgent, *bulk)]
         core.ledger.member.files_are_whole = None if None in folders else all(folders)
         core.repair_lacks = {s.folder: s.lacks for s in bulk}
+
+    def _start_again(self, damage: str, bulk: list[StoreStatus]) -> None:
+        """Until then it goes on voting, since its votes and recent values are all in memory."""
+        core = self._core
+        if not self._has_met_damage:
+            self._has_met_damage = True
+            _log.warning("starts again once the others can do without it", damage=damage)
+        is_covered = all(each.covered == excused(core.lives, core.members) for each in bulk)
+        if core.ledger.restart.is_safe(self._machine.now().mono_s, is_covered):
+            self._on_damage(damage)
 
     def _on_stored(self, effect: Store, ok: bool) -> None:
         pressing = {each.host for each in effect.batches if each.telling or not is_routine(each)}
@@ -246,6 +260,8 @@ class Server:
             fronts.hosts, fronts.refusals + self._endpoint.network.refusals
         )
         core, now_s = self._core, self._machine.now().mono_s
+        if damage := self._ledger_disk.damage:
+            urgent = replace(urgent, is_whole=False, damage=damage, trouble=damage)
         if not (urgent.is_whole and self._ledger_disk.is_whole):
             urgent = replace(urgent, is_whole=False, unrepaired=(core.name,))
         if core.caught_up and core.ledger.served.get(core.name, 0) < core.ledger.member.life:

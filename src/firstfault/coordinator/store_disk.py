@@ -90,14 +90,14 @@ class StoreDisk:
         def done(found: T | LostEvidence | OSError) -> None:
             if isinstance(found, LostEvidence):
                 self._give_up(str(found))
-            else:
-                then(found)
+                found = OSError(self.damage)  # what is intact is still read until the restart
+            then(found)
 
         thread.run(read, done)
 
     def _give_up(self, damage: str) -> None:
         self.damage = damage
-        self._store.set_serving(False)
+        self._store.give_up()
         self._on_damage()
 
     def store(self, effect: Store) -> None:
@@ -163,7 +163,7 @@ class StoreDisk:
             trouble=self.damage or slow or self._trouble or full,
             damage=self.damage,
             stored_events=self._store.stored_events,
-            is_whole=self._segments.wholeness.is_whole,
+            is_whole=self._segments.wholeness.is_whole and not self.damage,
             streams=len(self._store.held),
             missing_events=self._store.gaps.missing,
             deferred_batches=self._store.deferred_batches,
@@ -201,9 +201,8 @@ class StoreDisk:
         self._thread.run(partial(self._segments.expire, time.monotonic()), self._expired)
 
     def _expired(self, held: Holdings | OSError | None) -> None:
-        if path := self._segments.dropped_unread:
+        if (path := self._segments.dropped_unread) and not self.damage:
             self._give_up(f"{path} could not be read when it expired")
-            return
         if isinstance(held, Holdings):
             self._store.forget(held, self._segments.keep_s)
             self._note_size()

@@ -18,6 +18,7 @@ from firstfault.ledger.excuser import Excuser
 from firstfault.ledger.member import EvidenceToCopy, Member
 from firstfault.ledger.memory import MemberMemory, MembersIn
 from firstfault.ledger.messages import Envelope, Write
+from firstfault.ledger.restart import Restart
 from firstfault.ledger.retry import MAX_WAIT_S, Retry
 from firstfault.ledger.sightings import PING_S, SLACK, Sighting, Sightings, WriteTimes
 from firstfault.ledger.status import (
@@ -85,6 +86,7 @@ class Ledger:
         self._ping_at_s = self._fetch_at_s = self._held_until_s = -math.inf
         self._want_reports, self._ask, self._query = Retry(), Retry(), Retry()
         self._excuser = Excuser(self.member, self._seen)
+        self.restart = Restart(self.member, self._seen)
         self._asked: tuple[m.Ballot, bool] | None = None  # the phase that `_ask` times
         self._slot, self._defeats, self._fetches = len(self.chosen), 0, 0
         self._patience_s, self._phase_began_s = PATIENCE_S, now.mono_s
@@ -135,12 +137,13 @@ class Ledger:
         return self.served | {n: life for n, life in said.items() if life > self.served.get(n, 0)}
 
     def whole_members(self) -> set[str]:
-        """Less any whose disk is from before a life in which it is known to have caught up."""
+        """Less any whose disk has since been damaged, or is from before a life that it served."""
         told = {peer: seen.ping.served for peer, seen in self._seen.items()}
         told[self.member.name] = self.served
+        damaged = {peer for peer, seen in self._seen.items() if seen.ping.restarts}
         return {
             name
-            for name in self.member.whole_members() & told.keys()
+            for name in (self.member.whole_members() - damaged) & told.keys()
             if all(lives.get(name, 0) <= told[name].get(name, 0) for lives in told.values())
         }
 
@@ -410,7 +413,7 @@ class Ledger:
             self.hosts_unheard_s < HEARS_HOSTS_S, member.is_whole,
             0 if has_quorum else member.memory.frontier, self.served,
             member.memory.incarnation if has_quorum else 0, self.trust, self._writes.slow_s(now_s),
-            openings=member.memory.openings,
+            openings=member.memory.openings, restarts=self.restart.is_needed,
         )  # fmt: skip
 
     def _hold_back(self, now: Now, wait_s: float) -> None:

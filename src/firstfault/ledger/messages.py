@@ -136,6 +136,7 @@ class PeerPing(_Body, frozen=True, tag="Ping"):
     sent_s: float = 0.0  # by its own steady clock
     echoes: dict[str, float] = {}  # the `sent_s` of the latest ping that it has read from each
     openings: tuple[SlotMark, ...] = ()  # of each incarnation in its history
+    restarts: bool = False  # it has met damage, and starts again once the rest can do without it
 
 
 Body = (

@@ -55,7 +55,7 @@ class EvidenceStore:
         self._lives: dict[str, int] = {}
         self.members = 0  # the number of the list of coordinators that its acks count under
         self._listed = 0  # that list's digest
-        self.serving = False
+        self.serving = self._has_given_up = False
         self.full = False  # agents' new batches are refused; what peers hold is still fetched
         self.has_reserve_for: Callable[[str], bool] = lambda host: False  # though it is full
         self.stored_events = 0  # since this start
@@ -89,8 +89,12 @@ class EvidenceStore:
         self._lives = lives
 
     def set_serving(self, serving: bool) -> list[Effect]:
-        self.serving = serving
+        self.serving = serving and not self._has_given_up
         return self._pay()
+
+    def give_up(self) -> None:
+        """Its disk has lost some of `held`, so this process acknowledges and confirms no more."""
+        self.serving, self._has_given_up = False, True
 
     def set_peers(self, peers: tuple[str, ...], members: int, listed: int = 0) -> None:
         self._peers, self.members, self._listed = peers, members, listed
@@ -213,7 +217,7 @@ class EvidenceStore:
     def forget(self, expired: Holdings, keep_s: float = inf) -> None:
         self.held.discard(expired)
         self.gaps.on_expired(expired, keep_s, self._now_s)
-        if expired.has_posts:  # a peer may have listed a later post while this one stood for it
+        if expired.posts:  # a peer may have listed a later post while this one stood for it
             self._census.start_over()
 
     def _on_fill(self, peer: str, fill: Fill) -> list[Effect]:

@@ -15,6 +15,7 @@ from math import inf
 from firstfault.effects import Now, Send
 from firstfault.evidence.batch import Batch
 from firstfault.evidence.events import Lane
+from firstfault.store.expired import Expired
 from firstfault.store.holdings import Holdings, Inventory
 from firstfault.store.messages import FetchPage, Fill, Have
 from firstfault.wire.lives import Lives
@@ -42,9 +43,7 @@ class _Pass:
 
 class GapFiller:
     def __init__(self, lane: Lane, peers: tuple[str, ...], held: Holdings) -> None:
-        # Dropped by retention, lately and in the period before. Only a later post of it is fetched.
-        self._expired = [Holdings(), Holdings()]
-        self._expired_since_s: float | None = None
+        self._expired = Expired(held)
         self._put_off: dict[str, Holdings] = {}  # what each peer offered during a pass
         self._swept: dict[str, int] = {}  # how far each peer's offers have got through the streams
         self.missing = 0  # events that a peer is known to hold, and this store does not
@@ -72,19 +71,14 @@ class GapFiller:
         return any(each.chased or each.newer for each in self._passes.values())
 
     def on_expired(self, expired: Holdings, keep_s: float, now_s: float) -> None:
-        """A peer that fetched a batch late keeps it for up to one more retention period."""
-        if self._expired_since_s is None or now_s - self._expired_since_s > keep_s:
-            self._expired, self._expired_since_s = [Holdings(), self._expired[0]], now_s
-        self._expired[0].update(expired)
+        self._expired.add(expired, keep_s, now_s)
 
     def wants(self, batch: Batch) -> bool:
-        expired = (each.covers(batch) and not each.predates(batch) for each in self._expired)
-        return not (self._held.covers(batch) or any(expired))
+        return not (self._held.covers(batch) or self._expired.covers(batch))
 
     def on_repeated(self, batch: Batch) -> None:
         """Its sender waits for a majority to hold it, so it is offered and fetched afresh."""
-        for expired in self._expired:
-            expired.discard(Holdings.of([batch]))
+        self._expired.forget(batch)
         self._offered_s.clear()
 
     def lacking(self, inventory: Inventory) -> Holdings:
@@ -92,8 +86,7 @@ class GapFiller:
 
     def less_known(self, wanted: Holdings) -> Holdings:
         wanted.discard(self._held)
-        for expired in self._expired:
-            wanted.discard(expired, keep_later_posts=True)
+        self._expired.take_from(wanted)
         return wanted
 
     def covers(self, inventory: Inventory) -> bool:

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Mapping
 from itertools import chain, islice
 from sys import intern
 
@@ -57,12 +57,9 @@ class Holdings:
         self._posted_s[stream] = max(posted_s, self._posted_s.get(stream, 0))
 
     @property
-    def has_posts(self) -> bool:
-        return bool(self._posted_s)
-
-    def predates(self, batch: Batch) -> bool:
-        """Whether that batch was posted later than any of its stream that this has."""
-        return self._posted_s.get((batch.host, batch.incarnation), 0) < batch.posted_s
+    def posts(self) -> Mapping[Stream, int]:
+        """The streams that are posts, with their stamps."""
+        return self._posted_s
 
     def covers(self, batch: Batch) -> bool:
         edges = self._edges.get((batch.host, batch.incarnation), ())
@@ -97,12 +94,9 @@ class Holdings:
         for stream, posted_s in other._posted_s.items():
             self._stamp(stream, posted_s)
 
-    def discard(self, other: Holdings, keep_later_posts: bool = False) -> None:
-        posts = self._posted_s if keep_later_posts else {}
+    def discard(self, other: Holdings, but: Container[Stream] = ()) -> None:
         few, many = sorted((self._edges, other._edges), key=len)
-        for stream in [stream for stream in few if stream in many]:
-            if posts and posts.get(stream, 0) > other._posted_s.get(stream, 0):
-                continue
+        for stream in [stream for stream in few if stream in many and stream not in but]:
             edges, theirs = self._edges[stream], other._edges[stream]
             if not (len(theirs) == 2 and edges and theirs[0] <= edges[0] <= edges[-1] <= theirs[1]):
                 for start, end in zip(theirs[::2], theirs[1::2], strict=False):
