@@ -5,6 +5,7 @@
   acknowledged and the decider is inactive.
 - The decider sees urgent batches on arrival, not once they are synced: a verdict carries its own
   evidence into the ledger.
+- A request is not refused while a value that records it may still be chosen.
 - Every chosen value reaches the decider once, in slot order, unless a snapshot stands for it.
 """
 
@@ -139,6 +140,7 @@ class CoordinatorCore:
         self.ledger.seen_by_hosts = lambda: self._rollback.furthest(self.decider.state.ledger)
         self._check: tuple[int, int] | None = None  # a read's ticket, and the slot that it tests
         self._recovery: records.Entry | None = None  # an operator's `recover`, until recorded
+        self._refusals: dict[str, Refused] = {}  # by request id; they wait for the open slot
         self._may_give_up_until_s = -math.inf  # while that may leave lost records behind
         self.replay = LedgerReplay(self.entries, self.decider)
         self.replay.resume(snapshot, archived, now)
@@ -238,22 +240,41 @@ class CoordinatorCore:
         self, request: records.Request, request_id: str, actor: str, now: Now
     ) -> list[Effect]:
         """Raises Refused. Follow it with `outcome`."""
-        if isinstance(request, records.Coordinators):
-            entry = records.Entry(
-                record=request, by=self.name, wall_ns=0, actor=actor, request_id=request_id
-            )
-            self.membership.request(entry, self.decider.state.known, now)
-        else:
-            self.decider.request(request, request_id, actor, now)
+        self._refusals.pop(request_id, None)
+        try:
+            if isinstance(request, records.Coordinators):
+                entry = records.Entry(
+                    record=request, by=self.name, wall_ns=0, actor=actor, request_id=request_id
+                )
+                self.membership.request(entry, self.decider.state.known, now)
+            else:
+                self.decider.request(request, request_id, actor, now)
+        except Refused as refusal:
+            self.cancel(request_id)  # an earlier try may be waiting
+            if self._withdraw(request_id):
+                raise
+            self._refusals[request_id] = refusal
         return self._follow([], now)
 
     def outcome(self, request_id: str) -> int | Refused | None:
         """The slot that records a request, why it was refused, or None while it waits."""
-        return self.membership.refusals.pop(request_id, None) or self.decider.outcome(request_id)
+        outcome = self.decider.outcome(request_id)
+        held = self.membership.refusals.pop(request_id, self._refusals.pop(request_id, None))
+        if isinstance(outcome, int):
+            return outcome
+        if (refusal := outcome or held) and not self._withdraw(request_id):
+            self._refusals[request_id] = refusal
+            return None
+        return refusal
 
     def cancel(self, request_id: str) -> None:
         self.membership.cancel(request_id)
         self.decider.cancel(request_id)
+        self._refusals.pop(request_id, None)
+        self._withdraw(request_id)
+
+    def _withdraw(self, request_id: str) -> bool:
+        return self.ledger.withdraw(lambda value: records.decode(value).request_id == request_id)
 
     def read(self, now: Now) -> tuple[int, list[Effect]]:
         """Once the ticket `is_fresh`, `entries` holds all that any client had seen by this call."""

@@ -11,7 +11,7 @@ from itertools import takewhile
 
 from msgspec.structs import replace
 
-from firstfault.effects import Now
+from firstfault.effects import Broadcast, Now
 from firstfault.ledger import messages as m
 from firstfault.ledger.chosen import Archived, Trimming, Volume
 from firstfault.ledger.excuser import Excuser
@@ -90,6 +90,7 @@ class Ledger:
         self._asked: tuple[m.Ballot, bool] | None = None  # the phase that `_ask` times
         self._slot, self._defeats, self._fetches = len(self.chosen), 0, 0
         self._patience_s, self._phase_began_s = PATIENCE_S, now.mono_s
+        self._offered: set[tuple[int, bytes]] = set()  # what it has asked peers to accept, by slot
         self._ticket = 0
         self._reads: set[int] = set()
         self._disk_error = self.store_trouble = ""  # its shell sets the latter, for peers to show
@@ -152,6 +153,14 @@ class Ledger:
         if self.may_propose(now):
             self.member.propose(value)
         return self.tick(now)
+
+    def withdraw(self, is_meant: Callable[[bytes], bool]) -> bool:
+        """Stops proposing such a value. False if one may be chosen all the same, in this slot."""
+        member, slot = self.member, len(self.chosen)
+        if (attempt := member.attempt) and not attempt.accepting and is_meant(attempt.value):
+            member.attempt = None
+        offered = (value for at, value in self._offered if at == slot)
+        return not any(map(is_meant, filter(None, (*offered, member.memory.vote(slot).value))))
 
     def read(self, now: Now) -> tuple[int, list[Effect]]:
         """Once `member.is_fresh(ticket)`, `chosen` holds all that anyone had seen by this call."""
@@ -303,6 +312,7 @@ class Ledger:
             self._slot, self._defeats, self._patience_s = len(self.chosen), 0, PATIENCE_S
             self._held_until_s = self._fetch_at_s = -math.inf
             self._query = Retry()
+            self._offered = {each for each in self._offered if each[0] >= self._slot}
         if now_s >= self._rewrite_at_s and member.write_ahead.writing:
             self._rewrite_at_s = math.inf
             effects.append(member.write_ahead.writing)
@@ -441,6 +451,10 @@ class Ledger:
     def _stamp(self, effects: list[Effect], now: Now) -> list[Effect]:
         if any(isinstance(effect, Write) for effect in effects):
             self._writes.begin(now.mono_s)
+        for effect in effects:
+            match effect:
+                case Broadcast(message=Envelope(body=m.Accept(slot=slot, value=value))):
+                    self._offered.add((slot, value))
         return effects
 
     def _trouble(self, now_s: float) -> str:

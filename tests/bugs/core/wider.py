@@ -1,11 +1,12 @@
 """stress.py with the requests and faults that its record lacked, and a second checker (check.py).
 
-    wider.py SHAPE SEED SECONDS [--expiry] [--each]
+    wider.py SHAPE SEED SECONDS [--expiry] [--each] [--trims]
 
 Coordinators: deaf, one dead link, one stopped or killed process, a full disk, a flipped bit, a stutter and then death,
 a reboot, retire and add, and `recover`. Hosts: clocks 50 ms apart, undated and repeated posts, NVLink errors, gauges,
 stranded spares. --each goes through the coordinators' faults in turn,
 with a host's fault during each. --expiry keeps events for 40 s. Set KEEP to a folder to keep record.json.
+--trims, with --each, adds enough actions to fill volumes of the ledger, and makes every second fault a `recover`.
 """
 
 import contextlib
@@ -99,6 +100,11 @@ class Wider(stress.Stress):
             "part_stop",
             "deaf",
         ]
+        if "--trims" in sys.argv:
+            kinds = ["recover", "flip", "recover", "empty", "recover", "part_kill"]
+            for _ in range(700):
+                self.act("resume")
+            began = now()
         task = threading.Thread(
             target=self.coordinators, args=(kinds[len(self.episodes) % len(kinds)],), daemon=True
         )
