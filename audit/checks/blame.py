@@ -9,6 +9,7 @@ from audit.checks.timing import NOTED, stall_limit_s
 from audit.layout import replicas_at
 
 KILLED = "rank killed"
+HEARTBEAT_S = 1.0  # by which a proof may be older than its verdict
 TIMED = ("hang", "stuck_in_operation", "port_down", "silent_host", "unreachable_host", "dead_path")
 
 
@@ -102,7 +103,7 @@ def replay(record: Record) -> Iterator[str]:
 
 def certificates(record: Record) -> Iterator[str]:
     """Whoever is named has an evidence chain, and a proof that the verifier accepts, over no less
-    than the job's limit."""
+    than the job's limit. A verdict may come 5 s early, but then its plan may not."""
     for note in record.of("replay"):
         if note["code"] or note["error"]:
             yield f"incident {note['number']} does not pass `replay`: {note['error'].strip()}"
@@ -115,6 +116,19 @@ def certificates(record: Record) -> Iterator[str]:
                 yield f"incident {number} names {finding['hosts']} with no proof"
             elif finding["rule"] in TIMED and proof.get("window_s", 0) < least_s:
                 yield f"incident {number} proves only {proof.get('window_s', 0)} s"
+    yield from _early_plans(record)
+
+
+def _early_plans(record: Record) -> Iterator[str]:
+    for entry in (each for each in record.planned if each.plan["trigger"] == "failure"):
+        rulings = filter(None, map(record.incidents.get, entry.plan["incidents"]))
+        found = [(r.at_s, f) for r in rulings for f in r.record["verdict"]["findings"]]
+        if found and all(
+            f.get("early") and f["rule"] in TIMED and f.get("proof") for _, f in found
+        ):
+            lasted_s = max(entry.at_s - at_s + f["proof"].get("window_s", 0) for at_s, f in found)
+            if lasted_s + HEARTBEAT_S < stall_limit_s(record):
+                yield f"epoch {entry.plan['epoch']} acts on a stall of only {lasted_s:.1f} s"
 
 
 def follow_ups(record: Record) -> Iterator[str]:

@@ -109,6 +109,10 @@ LIES = {
     "certificates: with no proof": lambda d: d.finding(proof=None),
     "certificates: with no chain": lambda d: d.finding(chain=[{"host": "h1"}]),
     "certificates: only 9.9 s": lambda d: d.finding(rule="hang", proof={"window_s": 9.9}),
+    "certificates: acts on a stall of only 45": lambda d: (
+        d.entry(0)["record"]["job"]["timing"].update(collective_timeout_s=600),
+        d.finding(rule="hang", early=True, proof={"window_s": 45.0}),
+    ),
     "follow_ups: slot 1": lambda d: d.record(1, "FollowUp", incident=1),
     "follow_ups: slot 4": lambda d: [d.record(n, "FollowUp", incident=1) for n in (3, 4)],
     "agreement: slot 2 is": lambda d: d.add("ledger", since=2, shas=["s3"], final=False),

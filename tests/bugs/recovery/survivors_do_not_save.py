@@ -1,13 +1,14 @@
 """A restart for too few replicas goes back past the steps that the survivors hold.
 
-Both replicas must train, and h0's rank is killed. --frozen: h0 loses power instead, so that its twin
-is held in their sum. --evict: h0 is evicted while the job moves. --control: one replica is enough.
+Both replicas must train, and h0's rank is killed. --frozen: h0 loses power instead. --hung: its GPU dies
+and its rank hangs, so that its twin is held in their sum. --evict: h0 is evicted while the job moves.
+--control: one replica is enough.
 """
 
 import signal
 import sys
 
-from kit import main, now, until
+from kit import XID, main, now, until
 
 
 def scenario(s, control):
@@ -17,6 +18,9 @@ def scenario(s, control):
     held = max(r["n"] for r in s.journal("step"))
     if "--frozen" in sys.argv:
         s.power_off("h0")
+    elif "--hung" in sys.argv:
+        s.signal(s.ranks("h0"), signal.SIGSTOP)
+        s.call("c0", "/v1/events", {"id": "dead", "host": "h0", "lines": [XID]})
     elif "--evict" in sys.argv:
         s.cli("evict", "h0", "--yes")
     else:
