@@ -263,3 +263,12 @@ def test_failures_that_get_no_verdict_use_up_the_full_restarts():
         cluster.apply(records.Replan(cluster.planner({}).for_failed_life("a rank has failed")))
         cluster.apply(records.Healed((0, 1, 2, 3)))
     assert isinstance(cluster.planner({}).for_failed_life("a rank has failed"), Hold)
+
+
+def test_saving_a_step_again_after_going_back_past_it_is_no_progress():
+    cluster = Cluster(elastic=True)
+    for lineage in range(3):
+        for step in (10, 20):
+            cluster.apply(records.Checkpointed(Checkpoint(lineage, step)))
+        cluster.apply(records.Replan(cluster.planner({}).for_failed_life("a rank has failed")))
+    assert cluster.state.full_restarts == 3

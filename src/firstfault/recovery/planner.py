@@ -249,7 +249,7 @@ class Planner:
         return None
 
     def _full(self, trigger: Trigger, escalation: Escalation, reason: str) -> Plan | Hold:
-        cap = RestartCap(self._state, self._supply.checkpoint, self._verdicts, trigger)
+        cap = RestartCap(self._state, self._supply.restore, self._verdicts, trigger)
         hold = None if trigger in ASKED_FOR else cap.hold(self._roots, reason)
         plan = self._restart_all(trigger, escalation, reason)
         if isinstance(plan, Hold):

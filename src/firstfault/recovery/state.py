@@ -54,6 +54,7 @@ class JobState(Identity):
         self.checkpoint: Checkpoint | None = None  # it never goes back within a job
         self.checkpoint_folder = 0
         self.checkpoint_path = b""  # of this job's folder, once it has trained
+        self._furthest_step = 0  # of this job's checkpoints, since a restart may go back past one
         self.rescue_step = 0  # that the view's rescuer was asked to save
         self.writers: dict[str, int] = {}  # host -> `slot` when its replica first was the lowest
         self.full_restarts = 0  # in a row, with no progress between
@@ -127,7 +128,9 @@ class JobState(Identity):
         if checkpoint is None or checkpoint == self.checkpoint:
             return False
         stepless = not self.job.elastic and not checkpoint.step
-        return stepless or self.checkpoint is None or checkpoint.step > self.checkpoint.step
+        if stepless or self.checkpoint is None:
+            return True
+        return checkpoint.step > max(self.checkpoint.step, self._furthest_step)
 
     def replicas_on(self, hosts: Iterable[str]) -> set[int]:
         places = (self.places[host] for host in hosts if host in self.places)
@@ -232,7 +235,7 @@ class JobState(Identity):
             case records.Checkpointed():
                 if self.is_progress(record.checkpoint):
                     self.full_restarts = 0
-                self.checkpoint = record.checkpoint
+                self._take(record.checkpoint)
                 self.checkpoint_folder = record.folder
             case records.RemoveSpares():
                 if vacated := {self.places.pop(h): "" for h in record.hosts if h in self.places}:
@@ -278,6 +281,11 @@ class JobState(Identity):
         if not self.unsettled or self.slot % PACK_EVERY == 0:
             self.casebook.pack(self.begun)
 
+    def _take(self, checkpoint: Checkpoint | None) -> None:
+        self.checkpoint = checkpoint
+        if checkpoint and self.job.elastic and checkpoint.lineage >= self.view.first_epoch:
+            self._furthest_step = max(self._furthest_step, checkpoint.step)
+
     def _start_anew(self, entry: Entry) -> None:
         """The lost records used slots, epochs and lineages, which agents and folders remember.
 
@@ -320,7 +328,7 @@ class JobState(Identity):
             replace(first, restore=record.restore, moved=record.moves, parked=record.parked)
         ]
         self.replicas = Replicas(record.job.dp, record.parked)
-        self.planned, self.restarts = self.slot, 0
+        self.planned, self.restarts, self._furthest_step = self.slot, 0, 0
         self.places = self.view.places(self.job)
         self.hosts.place(self.places)
 
@@ -348,7 +356,7 @@ class JobState(Identity):
                 in_vain = not self.is_progress(plan.restore) and not plan.follows_progress
                 self.full_restarts = self.full_restarts + 1 if in_vain else 1
                 self.restarts += plan.trigger not in records.ASKED_FOR
-            self.checkpoint = plan.restore
+            self._take(plan.restore)
             changes.update(lineage=plan.epoch, restore=plan.restore, ended=plan.ended)
             changes.update(generations={})
         else:
