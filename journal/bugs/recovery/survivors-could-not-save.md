@@ -19,7 +19,8 @@ save when they next offer a gradient, and agree over a tree of their own. Two th
 | Always give up the sum at once | In a job that moves, twins would fail for no fault, and might get a verdict |
 
 **Test.** `test_survivors_that_are_too_few_*` in `tests/policy/test_rescue.py`, and `test_a_restart_for_too_few_replicas_loads_what_the_survivor_held`
-in `tests/decider/test_rollbacks.py`. `tests/bugs/recovery/survivors_do_not_save.py` shows a kill, a power loss and an eviction on real processes.
+in `tests/decider/test_rollbacks.py`. `tests/bugs/recovery/survivors_do_not_save.py` shows a kill, a power loss, a hang and an eviction on real
+processes. `tests/rank/test_rescue.py` has the sum that is given up: our first timer counted a whole period at its first tick, and so gave up sound sums in short steps.
 
 **Cost.** Such a restart waits for the save. If that fails, it waits as long as the work at stake took, up to the time-out.
 

@@ -54,7 +54,7 @@ class JobState(Identity):
         self.checkpoint: Checkpoint | None = None  # it never goes back within a job
         self.checkpoint_folder = 0
         self.checkpoint_path = b""  # of this job's folder, once it has trained
-        self._furthest_step = 0  # of this job's checkpoints, since a restart may go back past one
+        self._furthest_step = -1  # of this job's checkpoints, as a restart may go back past one
         self.rescue_step = 0  # that the view's rescuer was asked to save
         self.writers: dict[str, int] = {}  # host -> `slot` when its replica first was the lowest
         self.full_restarts = 0  # in a row, with no progress between
@@ -128,9 +128,8 @@ class JobState(Identity):
         if checkpoint is None or checkpoint == self.checkpoint:
             return False
         stepless = not self.job.elastic and not checkpoint.step
-        if stepless or self.checkpoint is None:
-            return True
-        return checkpoint.step > max(self.checkpoint.step, self._furthest_step)
+        known = self.checkpoint.step if self.checkpoint else -1
+        return stepless or checkpoint.step > max(known, self._furthest_step)
 
     def replicas_on(self, hosts: Iterable[str]) -> set[int]:
         places = (self.places[host] for host in hosts if host in self.places)
@@ -328,7 +327,7 @@ class JobState(Identity):
             replace(first, restore=record.restore, moved=record.moves, parked=record.parked)
         ]
         self.replicas = Replicas(record.job.dp, record.parked)
-        self.planned, self.restarts, self._furthest_step = self.slot, 0, 0
+        self.planned, self.restarts, self._furthest_step = self.slot, 0, -1
         self.places = self.view.places(self.job)
         self.hosts.place(self.places)
 

@@ -34,12 +34,12 @@ class Rescue:
         """Whether the training thread has yet to show that it can get to a save."""
         return not (self._is_free or self._script.state.applied != self._first_step)
 
-    def gives_up_its_sum(self, after_s: float, timing: Timing) -> bool:
-        """Counts so much more time for which it may be held. True once, after a step's worth."""
+    def gives_up_its_sum(self, period_s: float, timing: Timing) -> bool:
+        """Call it once in each period. True once, if the thread may have been held for a step."""
         if not self.may_be_held:
             return False
-        self._held_s += after_s
-        self._is_free = self._held_s > min(timing.step_s, timing.stall_limit_s / 4)
+        self._is_free = self._held_s >= min(timing.step_s, timing.stall_limit_s / 4)
+        self._held_s += period_s
         return self._is_free
 
     def advance(self, is_in_a_sum: bool) -> None:
