@@ -31,9 +31,8 @@ class Scene:
         self._seq = count(1)
 
     def report(self, rank, op=None, *, still_s=LONG, enqueued=5, state="running", done=(), view=0, generation=0, step=8,
-               noticed=False, probes=None, role="report", kind="stall", fault=None, wall_ns=0, view_age_s=100.0, familiar=None, pauses=(), failed_after_s=0.0, printed=True, suspended=False, woken=None, awaits=(), **snapshot):  # fmt: skip
+               noticed=False, probes=None, role="report", kind="stall", fault=None, wall_ns=0, view_age_s=100.0, familiar=False, pauses=(), failed_after_s=0.0, printed=True, suspended=False, woken=None, awaits=(), **snapshot):  # fmt: skip
         finished = {each.channel: each.seq for each in done}
-        familiar = bool(op and op.name == "all_reduce") if familiar is None else familiar
         pending = (op,) if op else ()
         position = Position(
             rank, generation, view, step, enqueued, state, pending, finished, still_s, 0, noticed,

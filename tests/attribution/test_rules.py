@@ -459,7 +459,7 @@ def test_a_rank_that_timed_out_on_an_open_path_is_a_root(scene, waited_s, open_s
 def test_a_host_that_woke_too_late_is_blamed_if_more_than_its_agent_was_away(scene):
     scene.report(2, dp(0), still_s=2.0, outage=Outage("paused", 9.0))
     scene.report(3, recv(2, 3), state="failed", noticed=True)
-    assert scene.answer() in (None, ("unattributed",))
+    assert scene.answer() is None
     scene.report(
         3, recv(2, 3), state="failed", noticed=True, probes={"h2": ("answered", 2.0, True)}
     )
@@ -476,14 +476,47 @@ def test_a_named_host_that_wakes_still_explains_why_its_peers_gave_up(scene):
     assert [draft.hosts for draft in past_stalls(case)] == [("h2",)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a starved agent reports the same")
+def woken_unprobed(scene, failed_after_s=LONG, **h4_also):
+    """Ranks 0 and 4 have given up on an all-reduce with rank 2, whose agent tells of a pause."""
+    failed = {"state": "failed", "noticed": True}
+    scene.report(2, dp(0), still_s=2.0, outage=Outage("paused", 9.0), **failed)
+    scene.report(0, dp(0), failed_after_s=failed_after_s, **failed)
+    scene.report(4, dp(0), failed_after_s=failed_after_s, **failed, **h4_also)
+
+
 def test_a_host_that_was_frozen_while_nobody_probed_it_is_named(scene):
-    scene.report(2, dp(0), still_s=2.0, outage=Outage("paused", 9.0))
-    scene.report(3, recv(2, 3), state="failed", noticed=True)
+    woken_unprobed(scene)
     assert scene.answer() == ("attributed", "h2")
 
 
+@pytest.mark.parametrize(
+    "rival",
+    [
+        {"failed_after_s": 0.5},
+        {"outage": Outage("paused", 9.0)},
+        {"probes": {"h0": ("answered", 1.0, True)}},
+    ],
+    ids=["nobody timed out", "a second pause", "a healed cut"],
+)
+def test_but_not_if_anything_else_could_have_failed_its_peers(scene, rival):
+    woken_unprobed(scene, **rival)
+    assert scene.answer() is None
+
+
+def test_nor_is_a_host_whose_agent_has_just_woken_named_beside_a_real_root(scene):
+    woken_unprobed(scene)
+    scene.fault(4, "killed")
+    assert scene.answer() == ("attributed", "h4")
+
+
 def test_the_odd_operation_out_is_blamed(scene):
+    for rank, name in ((0, "all_reduce"), (2, "broadcast"), (4, "all_reduce")):
+        scene.report(rank, dp(0, name), familiar=name == "all_reduce")
+    assert scene.answer() == ("attributed", "h2")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the two may be the faulty ones")
+def test_the_odd_operation_out_is_blamed_though_the_others_is_new_to_them(scene):
     for rank, name in ((0, "all_reduce"), (2, "broadcast"), (4, "all_reduce")):
         scene.report(rank, dp(0, name))
     assert scene.answer() == ("attributed", "h2")
@@ -497,8 +530,8 @@ def test_a_bare_majority_in_a_new_operation_does_not_convict_one_in_its_usual(sc
 
 @pytest.mark.parametrize(("state", "explained"), [("running", True), ("failed", False)])
 def test_a_mismatch_explains_a_time_out_but_no_lost_connection(scene, state, explained):
-    scene.report(2, dp(0, "broadcast")), scene.report(4, dp(0))
-    symptom = scene.report(0, dp(0), role="symptom", noticed=True, state=state)
+    scene.report(2, dp(0, "broadcast")), scene.report(4, dp(0), familiar=True)
+    symptom = scene.report(0, dp(0), familiar=True, role="symptom", noticed=True, state=state)
     (finding,) = scene.verdict().findings
     assert (finding.hosts, finding.explains) == (("h2",), (symptom.id,) if explained else ())
 
@@ -615,7 +648,7 @@ def test_new_processes_that_die_alike_repeat_only_until_one_has_trained(
 @pytest.mark.parametrize(("this_job", "named"), [(True, ()), (False, ("h2",))])
 def test_only_this_jobs_mismatches_clear_a_host(scene, this_job, named):
     for rank in (0, 2, 4):
-        scene.report(rank, replace(dp(0), name="broadcast") if rank == 2 else dp(0))
+        scene.report(rank, dp(0, "broadcast") if rank == 2 else dp(0), familiar=rank != 2)
     earlier = (Failure(f"s{n}", 2, "mismatch", 8, 5, -n, False, False) for n in (2, 1))
     precedents = tuple(
         bundles.Precedent(n, each, this_job, True) for n, each in enumerate(earlier, 1)

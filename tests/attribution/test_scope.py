@@ -165,9 +165,9 @@ def test_a_rank_that_spins_within_an_undeclared_allowance_is_named():
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-def test_a_rank_that_reads_a_socket_is_not_named():
+def test_a_rank_that_polls_for_a_file_is_not_named():
     scene = Scene()
-    scene.report(2, enqueued=2, stacks={2: ("socket.py:706 in readinto",)})
+    edit_positions(scene, scene.report(2, enqueued=2), {"polls": True})
     scene.others_wait_on_rank_2()
     assert scene.verdict().hosts == ()
 

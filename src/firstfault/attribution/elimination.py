@@ -9,12 +9,10 @@ from collections.abc import Iterable, Sequence
 from firstfault.attribution.case import Case, name_hosts, name_op, name_ranks, outcome_for
 from firstfault.attribution.graph import Node
 from firstfault.attribution.results import NOBODY, Draft, Lead, Need, Results
-from firstfault.attribution.stalls import with_noted_record
+from firstfault.attribution.stalls import TIMED_OUT_SHARE, with_noted_record
 from firstfault.attribution.verdict import Link, Proof
 from firstfault.evidence.positions import Position
 from firstfault.job import channels
-
-TIMED_OUT_SHARE = 0.9  # a neighbour that began to wait sooner may log the first symptom
 
 
 def inside_operations(case: Case, circle: int) -> Results:

@@ -81,6 +81,7 @@ def examine(bundle: Bundle, hurried: bool = False) -> Case:
 
 def _eliminate(case: Case) -> Results:
     yield from unseen.dropped_hosts(case)
+    yield from stalls.lone_pause(case)
     for circle in sorted({case.facts.circle(node.lowest) for node in case.graph.nodes}):
         yield from elimination.inside_operations(case, circle)
         for rule in BY_ELIMINATION:

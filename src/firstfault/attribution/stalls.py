@@ -17,8 +17,10 @@ from firstfault.attribution.recurrence import unless_recurring
 from firstfault.attribution.results import NOBODY, Draft, Lead, Need, Results
 from firstfault.attribution.verdict import FIRST_CLAIMING_RULES, Link, Proof, Trouble
 from firstfault.evidence.events import LINK_ERROR
-from firstfault.evidence.positions import Position
+from firstfault.evidence.positions import Outage, Position
 from firstfault.job.spec import MAX_STALL_LIMIT_S
+
+TIMED_OUT_SHARE = 0.9  # a neighbour that began to wait sooner may log the first symptom
 
 _OUTAGE = {"paused": "was paused", "port_down": "had a port down", "hang": "had a rank hang"}
 
@@ -384,13 +386,42 @@ def past_stalls(case: Case) -> Results:
             step = min((position.step for position in facts.positions_on(host)), default=0)
             waiters = [p for p in failed if p.step >= step and facts.host(p.rank) != host]
         if waiters and host not in case.blamed and facts.is_running(host):
-            text = f"{host} {_OUTAGE[outage.kind]} for {outage.lasted_s:.1f} s"
-            events, waiter = facts.cite(host), facts.witness(waiters[0])
-            yield Draft(
-                rule="ended_outage",
-                trouble="stuck" if outage.kind == "hang" else "lost",
-                summary=f"{text}, longer than the job's time-out",
-                hosts=(host,),
-                proof=Proof("past_stall", outage.lasted_s, limit_s, events, waiter),
-                links=[Link("record", host, text, events)],
-            )
+            yield _ended_outage(case, host, outage, waiters[0])
+
+
+def lone_pause(case: Case) -> Results:
+    """No probe shows that more than its agent was paused, but nothing else explains the time-out.
+
+    All waiting has been followed to its end, and no other host has had any trouble.
+    """
+    facts = case.facts
+    outages = [(host, each.outage) for host, each in facts.snapshots.items() if each.outage]
+    has_a_rival = TRAINING in case.troubled or facts.silences or case.reach.recovering
+    if len(outages) != 1 or has_a_rival or any(each.hosts for each in facts.bundle.ruled):
+        return
+    ((host, outage),) = outages
+    if outage.kind != "paused" or outage.lasted_s < facts.timing.collective_timeout_s:
+        return
+    timed_out = (
+        waiter
+        for node in case.graph.nodes
+        if host in case.hosts_in(node) and {host}.issuperset(facts.hosts(node.blockers))
+        for waiter in node.waiters
+        if waiter.state == "failed" and facts.host(waiter.rank) != host
+        if waiter.failed_after_s >= TIMED_OUT_SHARE * facts.timeout_s(waiter)
+    )
+    if (waiter := next(timed_out, None)) and not case.graph.unknown_ends(TRAINING):
+        yield _ended_outage(case, host, outage, waiter)
+
+
+def _ended_outage(case: Case, host: str, outage: Outage, waiter: Position) -> Draft:
+    facts, text = case.facts, f"{host} {_OUTAGE[outage.kind]} for {outage.lasted_s:.1f} s"
+    events, limit_s = facts.cite(host), facts.timing.collective_timeout_s
+    return Draft(
+        rule="ended_outage",
+        trouble="stuck" if outage.kind == "hang" else "lost",
+        summary=f"{text}, longer than the job's time-out",
+        hosts=(host,),
+        proof=Proof("past_stall", outage.lasted_s, limit_s, events, facts.witness(waiter)),
+        links=[Link("record", host, text, events)],
+    )

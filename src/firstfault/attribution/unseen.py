@@ -10,14 +10,10 @@ from math import inf
 from firstfault.attribution.bundle import Silence
 from firstfault.attribution.case import Case, name_hosts, name_op, name_ranks, outcome_for
 from firstfault.attribution.controls import has_run
-from firstfault.attribution.elimination import (
-    TIMED_OUT_SHARE,
-    are_unseen,
-    owed_out_of_sight,
-    paths_are_open,
-)
+from firstfault.attribution.elimination import are_unseen, owed_out_of_sight, paths_are_open
 from firstfault.attribution.graph import Node
 from firstfault.attribution.results import Draft, Lead, Need, Results
+from firstfault.attribution.stalls import TIMED_OUT_SHARE
 from firstfault.attribution.verdict import Link, Proof
 from firstfault.evidence.positions import Position
 from firstfault.job.spec import MAX_STALL_LIMIT_S, SETTLED_FACTOR
