@@ -10,7 +10,8 @@ A rank that was waiting for others was not at fault for that time. A view that t
 ends a wait across replicas, so if the rank fails to follow it, its stillness counts from when the
 host learned of that view, unless it was dropped for being stuck there. A wait inside a replica
 lives on, and so does its clock.
-If a wait begins or ends and the rank does not move, its stillness counts from then.
+If a wait begins or ends and the rank does not move, its stillness counts from then. So it does while
+a rank that had been waiting, or had an allowance, is suspended. Once it runs, its wait counts on.
 """
 
 from bisect import bisect_right
@@ -63,6 +64,7 @@ class Stillness:
         self._turned_at_s: dict[
             int, float
         ] = {}  # by rank: when a wait last began or ended with no move
+        self._excused_to_s: dict[int, float] = {}  # by rank, for as long as it is suspended
         self.regroups: deque[tuple[int, float]] = deque(maxlen=MAX_REGROUPS)  # view, learned at
         self.outage: Outage | None = None
         self.wake_at = self._looked_at_s = inf
@@ -95,9 +97,8 @@ class Stillness:
                 process.loaded_s += passed_s
             if before.suspended and not progress.suspended:
                 process.suspension = self._pauses.awake_s(before.moved_at_s, now_s), now_s
-            is_turn = bool(before.pending) != bool(progress.pending)
-            if is_turn and progress.moved_at_s == before.moved_at_s:
-                self._turned_at_s[process.rank] = now_s
+            if progress.moved_at_s == before.moved_at_s:
+                self._note_a_turn(process, before, now_s)
             if process.stall and _spot(progress) != _spot(before):
                 if process.stall >= OVERDUE and before.state == "running" and not before.pending:
                     hung_s = max(hung_s, progress.moved_at_s - before.moved_at_s)
@@ -129,6 +130,19 @@ class Stillness:
         if hung_s:
             self.note(Outage("hang", hung_s))
         return report
+
+    def _note_a_turn(self, process: Process, before: Progress, now_s: float) -> None:
+        """For a rank that has not moved. One that is suspended shows no wait and no allowance."""
+        at, rank = process.progress, process.rank
+        since_s = max(at.moved_at_s, self._turned_at_s.get(rank, -inf))
+        if at.suspended and not before.suspended:
+            excuse_ends_s = inf if before.pending else since_s + before.allowed_s
+            self._excused_to_s[rank] = min(now_s, excuse_ends_s)
+        elif before.suspended and at.pending:
+            waited_s = max(0.0, self._excused_to_s.get(rank, -inf) - since_s)
+            self._turned_at_s[rank] = now_s - waited_s
+        elif bool(before.pending) != bool(at.pending):
+            self._turned_at_s[rank] = now_s
 
     def note(self, outage: Outage) -> None:
         """Keeps it until the job is seen to have outlived it, or the generation changes."""
@@ -185,7 +199,8 @@ class Stillness:
         if behind and self._ends_with_its_view(at) and not self._was_dropped_for_it(process):
             learned_s = next(at_s for view, at_s in self.regroups if view > at.view)
             return max(at.moved_at_s, learned_s)
-        return max(at.moved_at_s, self._turned_at_s.get(process.rank, -inf))
+        excused_to_s = self._excused_to_s.get(process.rank, -inf) if at.suspended else -inf
+        return max(at.moved_at_s, self._turned_at_s.get(process.rank, -inf), excused_to_s)
 
     def _was_dropped_for_it(self, process: Process) -> bool:
         """Whether the very next view left its own replica out, so that the wait was its own."""
