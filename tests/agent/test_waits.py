@@ -3,10 +3,12 @@
 import fcntl
 import os
 import signal
+import socket
 import subprocess
 import sys
 from contextlib import contextmanager
 
+import psutil
 import pytest
 
 from firstfault.agent.core.contract import NoInventory, Wait
@@ -60,6 +62,27 @@ def test_the_kernel_and_the_stack_show_what_a_process_waits_on(tmp_path, stateme
 
     with blocked_in(statement, tmp_path) as rank:
         assert until(seen)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "import socket; socket.create_connection(('127.0.0.1', {})).recv(1)",
+        "import socket; socket.create_connection(('127.0.0.1', {})).sendall(bytes(1 << 26))",
+        "import http.client; c = http.client.HTTPConnection('127.0.0.1', {}, timeout=600); c.request('GET', '/'); c.getresponse()",
+        "import http.client; http.client.HTTPSConnection('127.0.0.1', {}).connect()",
+    ],
+    ids=["read", "write", "with a time-out", "tls"],
+)
+def test_a_wait_for_a_server_is_like_one_for_a_file(tmp_path, statement):
+    def seen():
+        wait = WaitReader(rank.pid).read()
+        return (wait.on, wait.name) == ("file", f"a connection to 127.0.0.1, port {port}")
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        port = server.getsockname()[1]
+        with blocked_in(statement.format(port), tmp_path) as rank:
+            assert until(seen)
 
 
 def test_a_rank_is_seen_behind_its_shell(tmp_path):
@@ -187,3 +210,22 @@ def test_a_wait_for_a_file_is_seen_without_leave_to_read_the_call(tmp_path, monk
                 pytest.skip("this kernel does not say where a process sleeps")
         monkeypatch.setattr("firstfault.agent.shell.waits._call", lambda _: [])
         assert until(lambda: WaitReader(rank.pid).read().on == "file")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a main thread that spins may work")
+def test_a_main_thread_that_spins_beside_one_that_communicates_is_reported_within_a_minute():
+    driver = Driver.training(inventory=(kernel := Sees()))
+    kernel.seen = Wait("device")
+    driver.publish(0, main_moved_at_s=driver.now_s)
+    driver.wait(60)
+    assert any(shot.positions[0].dormant for shot in driver.snapshots())
+
+
+def test_a_poll_for_a_file_reads_just_like_a_poll_of_a_hung_device(tmp_path):
+    waits = []
+    for name, is_over in (("file", "os.path.exists('/none')"), ("device", "False")):
+        (tmp_path / name).mkdir()
+        with blocked_in(f"while not {is_over}: time.sleep(600)", tmp_path / name) as rank:
+            assert until(lambda: psutil.Process(rank.pid).status() == psutil.STATUS_SLEEPING)
+            waits.append(until(lambda: (wait := WaitReader(rank.pid).read()).stack and wait))
+    assert waits[0] == waits[1]

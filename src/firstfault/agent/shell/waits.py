@@ -7,6 +7,7 @@ a poll for a file or a hang, and a bare futex may be a lock of the script's or o
 
 import os
 import platform
+import sys
 import time
 from collections.abc import Sequence
 from contextlib import suppress
@@ -35,6 +36,11 @@ _ON_A_PATH = {
     | dict.fromkeys((257, 262, 332, 269, 439, 258, 263, 264, 316, 267), 1),
     "aarch64": {43: 0} | dict.fromkeys((56, 79, 291, 48, 439, 34, 35, 38, 276, 78), 1),
 }.get(platform.machine(), {})
+# They are connect, sendto, recvfrom, sendmsg and recvmsg; and poll and ppoll.
+_ON_A_SOCKET = {"x86_64": {42, 44, 45, 46, 47}, "aarch64": {203, 206, 207, 211, 212}}.get(
+    platform.machine(), set()
+)
+_POLLS = {"x86_64": {7, 271}, "aarch64": {73}}.get(platform.machine(), set())
 _FOR_A_CHILD = {"x86_64": {61, 247}, "aarch64": {260, 95}}.get(platform.machine(), set())
 _AT_FDCWD = -100 & 0xFFFFFFFF
 _DEVICES = ("/dev/nvidia", "/dev/kfd", "/dev/dri/", "/dev/infiniband/")
@@ -52,6 +58,7 @@ _FOR_OTHERS = (
     "multiprocessing/",
 )
 _LOADER, _OF_CUDA = "torch/utils/data/dataloader.py", "torch/cuda/"
+_OF_GROUPS = "torch/distributed/"
 
 
 class WaitReader:
@@ -73,7 +80,7 @@ class WaitReader:
         if time.monotonic() - self._stack[0] >= STACK_LASTS_S[call == self._call]:
             self._stack, self._call = (time.monotonic(), main_stack(pid)), call
         frames = self._stack[1]
-        found = _in_python(pid, frames) or _in_the_kernel(pid)
+        found = _in_python(pid, frames) or _for_a_server(pid, frames) or _in_the_kernel(pid)
         unwoken_s = self._unwoken_s(pid)
         is_its_own = found.on == "unknown" and _is_in_the_script(frames)
         return Wait(found.on, found.name, render(frames), unwoken_s if is_its_own else 0.0)
@@ -114,6 +121,30 @@ def _in_python(pid: int, frames: Sequence[Frame]) -> Wait | None:
     return Wait("thread") if os.path.basename(innermost) in _OF_THREADS else None
 
 
+def _for_a_server(pid: int, frames: Sequence[Frame]) -> Wait | None:
+    """The script's own wait on one TCP connection, as for a download, is like one for a file."""
+    if not _is_in_the_script(frames) or _OF_GROUPS in frames[0].filename:
+        return None
+    with suppress(OSError, OverflowError, psutil.Error):
+        number, *arguments = _call(pid) or [-1]
+        if number in _POLLS and arguments[1] == 1:  # as Python does for a socket with a time-out
+            descriptor = int.from_bytes(_memory(pid, arguments[0], 4), sys.byteorder)
+        elif number in _ON_A_SOCKET | _ON_A_DESCRIPTOR:
+            descriptor = arguments[0]
+        else:
+            return None
+        is_a_socket = os.readlink(f"/proc/{pid}/fd/{descriptor}").startswith("socket:")
+        for each in psutil.Process(pid).net_connections("tcp") if is_a_socket else ():
+            if each.fd == descriptor and each.raddr:
+                return Wait("file", f"a connection to {each.raddr.ip}, port {each.raddr.port}")
+    return None
+
+
+def _memory(pid: int, address: int, size: int) -> bytes:
+    with open(f"/proc/{pid}/mem", "rb", buffering=0) as memory:
+        return os.pread(memory.fileno(), size, address)
+
+
 def _call(pid: int) -> list[int]:
     """Its number and arguments; -1 alone outside any; and none if the thread is running."""
     with suppress(OSError, ValueError):
@@ -147,8 +178,7 @@ def _in_the_kernel(pid: int) -> Wait:
 
 def _path_given(pid: int, arguments: list[int], at: int) -> str:
     """In full, so that it can be tried from another host. A folder's descriptor may come first."""
-    with open(f"/proc/{pid}/mem", "rb", buffering=0) as memory:
-        path = os.pread(memory.fileno(), MAX_NAME_BYTES, arguments[at]).partition(b"\0")[0]
+    path = _memory(pid, arguments[at], MAX_NAME_BYTES).partition(b"\0")[0]
     is_in_folder = at and arguments[0] & 0xFFFFFFFF != _AT_FDCWD
     folder = os.readlink(f"/proc/{pid}/fd/{arguments[0]}" if is_in_folder else f"/proc/{pid}/cwd")
     return os.path.join(folder, os.fsdecode(path))
