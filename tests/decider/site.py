@@ -24,6 +24,7 @@ class Site(Script):
         self.steps = {}  # of replicas that are out of the view
         self.signalled = set()  # hosts whose rank has ended on SIGTERM
         self.probes = {}  # by prober
+        self.ahead_s = {}  # of the hosts whose heartbeats tell the time
         self.sick, self.dead = set(), set()  # hosts that fail their check; whose rank has ended
 
     @classmethod
@@ -105,6 +106,8 @@ class Site(Script):
 
     def _beat(self, host):
         beat = super()._beat(host)
+        if host in self.ahead_s:
+            beat = replace(beat, wall_ns=self._now().wall_ns + self.ahead_s[host] * 10**9)
         duties = tuple(
             replace(duty, phase="down") if (host, duty.generation) in self.dead else duty
             for duty in (beat.duties if self.state.running else ())

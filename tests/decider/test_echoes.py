@@ -114,10 +114,14 @@ def test_a_rank_that_dies_of_a_link_after_the_dead_gpus_plan_restarts_with_nobod
     assert (site.state.plans[1].replicas, site.state.plans[1].moves) == ((1,), {})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-def test_a_link_error_is_an_echo_though_its_hosts_clock_is_ahead():
+@pytest.mark.parametrize("ahead_s", [3, -3, 3600])
+@pytest.mark.parametrize(("gap_s", "aside"), [(0, ["h0"]), (10, ["h0", "h3"])])
+def test_a_link_error_is_an_echo_though_its_hosts_clock_is_wrong(ahead_s, gap_s, aside):
     site = Site.training(spares=6)
+    site.ahead_s = {"h0": 0, "h3": ahead_s}
+    site.wait(1)
     site.post("h0", by_agent=True)
-    site.post("h3", kind="nvlink_error", by_agent=True, ahead_s=3)
+    site.wait(gap_s)
+    site.post("h3", kind="nvlink_error", by_agent=True, ahead_s=ahead_s)
     site.wait(3)
-    assert list(site.state.aside) == ["h0"]
+    assert list(site.state.aside) == aside

@@ -58,7 +58,7 @@ class Drafter:
         self._incidents, self._investigation = incidents, investigation
         self._sit_outs, self._laggards = sit_outs, laggards
         self._stopwatch, self._bookkeeper = stopwatch, bookkeeper
-        self._fatal_records = FatalRecords(state, first_job)
+        self._fatal_records = FatalRecords(state, first_job, bookkeeper.host_clocks.skew_ns)
         self._wrong_numbers = WrongNumbers(state, roster, supplies)
         self._diagnosing = Diagnosing(state, roster, supplies, first_job)
         self._ending = JobEnd(state, roster)

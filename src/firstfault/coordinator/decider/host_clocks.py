@@ -1,10 +1,11 @@
 """How far each host's clock is from this one, so that operators are told whose its errors were.
 
 Two coordinators line their own clocks up by the hosts', since either may be gone when it matters.
-Nothing is decided on it. Time in transit only ever makes a clock look slow, so a host's is taken to
-have gone back only once it has looked so for a while, or if its agent says that it was set. What it
-read before it was set is kept until the next epoch, since errors were dated by it. It also goes
-into the ledger, since a jump may come after a verdict, or before this coordinator is replaced.
+It can excuse a link's error, by putting it beside another host's dead GPU, and never convicts.
+Time in transit only ever makes a clock look slow, so a host's is taken to have gone back only once
+it has looked so for a while, or if its agent says that it was set. What it read before it was set
+is kept until the next epoch, since errors were dated by it. It also goes into the ledger, since a
+jump may come after a verdict, or before this coordinator is replaced.
 """
 
 from collections.abc import Iterable, Mapping
@@ -62,6 +63,11 @@ class HostClocks:
     def ahead_s(self, now: Now) -> dict[str, float]:
         gaps_ns = ((host, self._ahead_ns(host, now)) for host in self._zeros)
         return {host: round(gap / 1e9, 3) for host, gap in gaps_ns if abs(gap) > NOTABLE_NS}
+
+    def skew_ns(self, host: str, other: str) -> int:
+        """How far the first one's clock is ahead; 0 unless both have been heard."""
+        ours, theirs = self._zeros.get(host), self._zeros.get(other)
+        return ours[0] - theirs[0] if ours and theirs else 0
 
     def readings(self, now: Now, hosts: Iterable[str] = ()) -> dict[str, tuple[Reading, ...]]:
         """For each host, or each of `hosts`, whose clock has read otherwise than it does now."""
