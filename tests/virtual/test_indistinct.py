@@ -32,12 +32,27 @@ def test_a_path_that_drops_only_the_jobs_traffic_has_both_ends_named(probes_pass
     assert answers(scenario)[0] == ("ambiguous", "h0", "h1")
 
 
-@known_issue
-def test_the_others_train_on_beside_an_adapter_that_drops_only_the_jobs_traffic(probes_pass):
-    paths = (fault("path_blackhole", h, "h1", id=h, at_s=5.0) for h in ("h0", "h2"))
+def bad_adapter(peers, for_s):
+    paths = (fault("path_blackhole", h, "h1", id=h, at_s=5.0, for_s=for_s) for h in peers)
     job, timing = {"tp": 1, "pp": 1, "dp": 3}, REAL | {"step_s": 1.0}
     scenario = scene(*paths, job=job, timing=timing, duration_s=25)
-    assert Run(scenario, run(scenario)).steps[-1].at_s > 20
+    return Run(scenario, run(scenario))
+
+
+def test_the_others_train_on_beside_an_adapter_that_drops_only_the_jobs_traffic(probes_pass):
+    last = bad_adapter(("h0", "h2"), for_s=30).steps[-1]
+    assert last.at_s > 20 and set(last.members) == {0, 2}
+
+
+@pytest.mark.parametrize(("peers", "for_s"), [(("h0", "h2"), 2), (("h0",), 10)])
+def test_but_nobody_sits_out_for_a_brief_loss_or_for_one_such_path(probes_pass, peers, for_s):
+    assert {len(step.members) for step in bad_adapter(peers, for_s).steps} == {3}
+
+
+@known_issue
+def test_a_hang_of_the_only_host_that_trains_is_named():
+    scenario = scene(fault("gpu_hang", "h0", at_s=3.0), job={"tp": 1, "pp": 1, "dp": 1})
+    assert answers(scenario)[0] == ("attributed", "h0")
 
 
 @known_issue

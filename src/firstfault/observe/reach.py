@@ -6,6 +6,7 @@ coordinator may be behind. It only makes other hosts probe that one. A host is *
 - it says that a port of its is down; or
 - it is not heard, two hosts' probes of it go unanswered, and none is answered or refused; or
 - it is heard, and most of a *panel* of hosts from all over the job cannot reach it; or
+- probes reach it, but the job's connections with several others, and no other's, stay stuck; or
 - it is the chosen end of a dead path between two hosts that exchange data.
 
 Probes fail from both sides of a cut, and whoever happened to probe a host may all be on the other
@@ -37,6 +38,7 @@ from firstfault.observe.late_agents import LateAgents, Slack
 from firstfault.observe.polls import WITNESSES_NEEDED, Poll
 from firstfault.observe.recorded import Recorded
 from firstfault.observe.roster import Roster
+from firstfault.observe.stuck_paths import StuckPaths
 from firstfault.observe.weak_links import WeakLinks
 from firstfault.wire.messages import Ask, Heartbeat
 
@@ -45,6 +47,7 @@ WITNESSES = 3  # one more than are needed
 PANEL = 16  # witnesses of a host that is heard; in a small job, that is all the others
 MAX_TARGETS = 256  # at a time; more would bury a coordinator that is merely behind
 MAX_TRIES = 64  # hosts looked at for each witness
+STUCK_SETTLES = 2  # by then probes have found any cut, and TCP has tried four times or more
 STEPS_TO_SERVE = 2  # the first may have been decided before the host fell silent
 
 
@@ -63,7 +66,7 @@ class Reach:
         self._asked: set[str] = set()  # targets, since the asks were last renewed
         self._renewed_at_s = -inf
         self._followed_at_s = -inf  # the paths that keep hosts apart
-        self._weak_links = WeakLinks()
+        self._weak_links, self._stuck = WeakLinks(), StuckPaths()
         self.weak: set[str] = set()  # hosts at which the paths that have lately failed meet
         self.cut_off: dict[str, str] = {}  # host -> why
         self.away: list[str] = []  # those of them that are silent or unplugged, and no path's end
@@ -81,7 +84,7 @@ class Reach:
 
     @property
     def is_quiet(self) -> bool:
-        return not (self._unheard or self._unplugged or self._probes or self.cut_off)
+        return not (self._unheard or self._unplugged or self._probes or self.cut_off or self._stuck)
 
     def expect(self, hosts: Iterable[str], now_s: float) -> None:
         """Starts the clock of hosts that have never been heard."""
@@ -104,12 +107,15 @@ class Reach:
             self._unanswered[host] = beat.unanswered
         elif self._unanswered:
             self._unanswered.pop(host, None)
+        if beat.stuck or self._stuck:
+            self._stuck.hear(host, beat, now_s)
+        is_news = bool(beat.unanswered or beat.stuck)
         if beat.probes:
             self._probes[host] = beat.probes
-            return bool(beat.unanswered) or any(probe.result == "silent" for probe in beat.probes)
+            return is_news or any(probe.result == "silent" for probe in beat.probes)
         if self._probes:
             self._probes.pop(host, None)
-        return beat.unplugged or bool(beat.unanswered)
+        return beat.unplugged or is_news
 
     def hear_again(self, host: str, now_s: float) -> bool:
         """For a heartbeat that is like the last. Returns False if the host had been missed."""
@@ -139,6 +145,7 @@ class Reach:
             self._unanswered.pop(host, None)
             self._probes.pop(host, None)
             self._unplugged.pop(host, None)
+            self._stuck.forget(host)
         self._now_s = now_s
         if self.is_quiet:
             self.reached, self.weak = set(), self._weak_links.look((), now_s)
@@ -180,6 +187,8 @@ class Reach:
         self.away = [host for host in cut if host not in polls or polls[host].is_away]
         self.weak -= cut.keys() - self.away
         self.cut_off = cut | self._ends_of(paths, polls, passed)
+        for host in () if self.cut_off else self._dropping(failed):
+            self.cut_off[host] = "the job's traffic does not pass, though probes do"
         is_polling = not all(poll.is_over or poll.is_lost for poll in polls.values())
         self.in_doubt = bool(paths or is_polling or set(unheard) - reached - served - self.mute)
         first = self._one_of_each_replica(unheard, reached)
@@ -228,6 +237,11 @@ class Reach:
             placed = {each for each in voters if each in self._state.places}
             polls[host] = Poll(voters, placed, side, panel.intersection(failed.get(host, ())))
         return polls
+
+    def _dropping(self, failed: dict[str, dict[str, float]]) -> set[str]:
+        since_s = self._now_s - STUCK_SETTLES * self._roster.timing.settle_s
+        hubs = self._stuck.hubs(self._trains, since_s)
+        return {host for host in hubs if self.is_heard(host) and host not in failed}
 
     def _gone(self, suspects: set[str]) -> set[str]:
         awake = (hosts for by, hosts in self._unanswered.items() if self._is_a_witness(by))
