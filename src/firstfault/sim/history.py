@@ -59,6 +59,12 @@ class Mismatched(_Observation, frozen=True):
     rank: int
 
 
+class Struck(_Observation, frozen=True):
+    """A process came to the step at which a job-wide cause stops it. Seen only in virtual time."""
+
+    mode: str
+
+
 class Started(_Observation, frozen=True):
     """An agent started these ranks' processes."""
 
@@ -212,7 +218,7 @@ class Finished(_Observation, frozen=True):
 Observation = (
     Fired | Lifted | Noticed | Started | Exited | Applied | Offered | Spooled | Acked | ReadBack
     | Chosen | Accepted | Coordinator | StaleAct | Disturbed | Starved | Reported | Stages | Trouble
-    | Repeated | Finished | Stopped | Mismatched
+    | Repeated | Finished | Stopped | Mismatched | Struck
 )  # fmt: skip
 
 _O = TypeVar("_O", bound=_Observation)

@@ -26,7 +26,7 @@ from firstfault.sim.checker.verdicts import (
     longest_pass_s,
     served,
 )
-from firstfault.sim.history import Applied, Mismatched, Stopped
+from firstfault.sim.history import Applied, Mismatched, Stopped, Struck
 
 DEADLINE_S = 60.0
 DATED_S = 0.05  # how late the history can date a step
@@ -74,8 +74,7 @@ def _overtaken_s(run: Run, hit: Injected) -> float:
             if ended and made.at_s > hit.at_s - ORDER_S:
                 return made.at_s
         elif isinstance(hit.fault, faults.CommonCause) and hit.fault.mode == "raise":
-            has_struck = any(hit.at_s <= step.at_s < made.at_s for step in run.steps)
-            if plan.scope == "full" and made.at_s > hit.at_s and not has_struck:
+            if plan.scope == "full" and hit.at_s < made.at_s < _struck_s(run, hit, "raise"):
                 return made.at_s  # it does not outlive that
         elif made.at_s > hit.at_s and not _struck(run, hit, made.at_s):
             return made.at_s
@@ -148,19 +147,7 @@ def _began_s(run: Run, hit: Injected, by_s: float) -> float:
         latest_s = max([hit.at_s + longest_pass_s(run.scenario), *freed_s])
         return min(max(hit.at_s, _last_move_s(run, hit, by_s)), latest_s)
     if isinstance(hit.fault, faults.CommonCause):  # it strikes a step that no rank has begun
-        steps_s = [step.at_s for step in run.steps if hit.at_s <= step.at_s < by_s]
-        # If another fault had stopped the job, none begins until that is over.
-        blocks = (each for each in run.faults.values() if isinstance(each.fault, BLOCKS))
-        stopped_s = hit.at_s - run.scenario.timing.step_s
-        if not steps_s and any(each.at_s < stopped_s and by_s <= each.until_s for each in blocks):
-            restarts_s = (made.at_s for made, _ in run.plans if stopped_s < made.at_s < by_s)
-            has_stepped = any(stopped_s < step.at_s < by_s for step in run.steps)
-            if not (has_stepped or any(restarts_s)) and by_s == _overtaken_s(run, hit):
-                return by_s  # no rank came to it before the plan that ended it
-        resync_s = run.scenario.timing.resync_s
-        over_s = [made.at_s + resync_s for made, plan in run.plans if plan.scope == "full"]
-        over_s += [each.until_s for each in run.faults.values() if isinstance(each.fault, BLOCKS)]
-        return max([hit.at_s, *(steps_s[:2] or (at_s for at_s in over_s if at_s < by_s))])
+        return min(_struck_s(run, hit, hit.fault.mode), by_s)
     if isinstance(hit.fault, faults.PathBlackhole):  # it may be idle until the gradient sum
         whole = (s for s in run.steps if s.at_s <= by_s and len(s.members) == run.job.dp)
         last_s = max((step.at_s for step in whole), default=hit.at_s)
@@ -168,6 +155,12 @@ def _began_s(run: Run, hit: Injected, by_s: float) -> float:
         due_s = max(hit.at_s, last_s + run.scenario.timing.step_s)
         return min(max(due_s, _last_move_s(run, hit, by_s)), due_s + run.scenario.timing.step_s)
     return hit.at_s
+
+
+def _struck_s(run: Run, hit: Injected, mode: str) -> float:
+    """When the first rank raised this job-wide error, or blocked on this storage."""
+    times_s = (each.at_s - run.zero_s for each in run.history.of(Struck) if each.mode == mode)
+    return next((at_s for at_s in times_s if at_s >= hit.at_s), math.inf)
 
 
 def _mismatched_s(run: Run, hit: Injected, by_s: float) -> float:

@@ -71,16 +71,18 @@ def _hinders(hit: Injected) -> bool:
 
 def _why_innocent(run: Run, host: str) -> str:
     hits = [hit for hit in run.faults.values() if host in hit.targets]
-    if any(isinstance(hit.fault, faults.GpuFatal | faults.WrongNumbers) for hit in hits):
+    slips = [hit.fault.once for hit in hits if isinstance(hit.fault, faults.WrongNumbers)]
+    if any(isinstance(hit.fault, faults.GpuFatal) for hit in hits) or slips not in ([], [True]):
         return ""
     if any(_fails_a_test(hit, at_s) for hit in hits for at_s in _failures_s(run, host)):
         return ""
     own = [hit for hit in hits if stops_its_hosts(run, hit) or hit in blocked_starts(run)]
     own = [hit for hit in own if not isinstance(hit.fault, _NO_HOSTS)]
     named_s = [each.at_s for each in run.judgements if host in each.verdict.hosts]
-    lags = any(host in hosts for hosts in laggards(run, run.end_s).values())
+    lagging = laggards(run, run.end_s)
+    lags = host in lagging["slow"] | lagging["flaky"]
     if not own and not lags:
-        return "it had no fault of its own"
+        return "it slipped only once" if slips else "it had no fault of its own"
     if own and all(isinstance(hit.fault, faults.RankCrash) for hit in own):
         few = len(own) < run.job.policy.max_strikes
         return "only a process of its died, and it has strikes left" if few else ""

@@ -12,7 +12,7 @@ from firstfault.sim.checker.run import Run
 
 SLACK_S = 60.0  # for the evidence to be gathered again, after whatever came last
 
-_GET_THEIR_TIME_OUT = ("between_steps", "blocked", "starting", "slow", "flaky")
+_GET_THEIR_TIME_OUT = ("between_steps", "starting", "slow", "flaky")
 _MAKES_IT_POSSIBLE = records.AddSpares | records.Return | records.Replan | records.Healed
 
 

@@ -253,9 +253,11 @@ def _outage(rng: random.Random, seed: int) -> tuple[str, ScenarioDraft]:
     draft.tables["expect"]["final_replicas"] = draft.job.dp
     # A rollback waits for a live root's time-out, and for a silent one as long as it would cost.
     live = fault["kind"] in ("gpu_hang", "common_cause")
-    held_s = min(timing.resync_s, draft.job.policy.max_hold_s - draft.limit_s)
-    if live or fault["for_s"] < draft.rides_out_s(draft.limit_s) + held_s:
+    over_s = fault["for_s"] - draft.rides_out_s(draft.limit_s)
+    if live or over_s < timing.resync_s:
         draft.tables["expect"]["full_restarts"] = [0, 0]
+        if not live and over_s >= draft.job.policy.max_hold_s - draft.limit_s:
+            draft.tables.setdefault("policy", {})["max_hold_s"] = timing.collective_timeout_s
     recovery_s = RETURN_S + 2 * timing.resync_s + 8 * draft.round_s + draft.pauses_s
     draft.tables["duration_s"] = float(round(at_s + fault["for_s"] + recovery_s))
     return "outage", draft

@@ -90,6 +90,10 @@ class Rank:
         return self._device.is_mismatched or self._background.twins.is_mismatched
 
     @property
+    def struck_by(self) -> list[str]:
+        return self._trainer.struck_by
+
+    @property
     def latest(self) -> View:
         return self._driver.latest
 

@@ -42,6 +42,7 @@ class Trainer:
         # Seams for faults.
         self.slowdown = 1.0
         self.raises_at = self.stalls_at = inf
+        self.struck_by: list[str] = []  # the mode of each job-wide cause that it has come to
 
     def run(self) -> Work[None]:
         process = self._process
@@ -174,9 +175,11 @@ class Trainer:
         """Returns its gradient, for its own batch unless it is of another replica's."""
         process, of = self._process, self._worker.replica if of is None else of
         if step >= self.raises_at:
+            self.struck_by.append("raise")
             yield from self._raise("FileNotFoundError: [Errno 2] No such file or directory: "
                                    f"'/mnt/corpus/shard-{step:05d}.idx'")  # fmt: skip
         if step >= self.stalls_at:
+            self.struck_by.append("storage_stall")
             process.hung.add("storage")
         schedule, times_s = self._workload.step(step, self._worker, process.host)
         operations = self._plan(schedule)

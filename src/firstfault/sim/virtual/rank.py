@@ -109,6 +109,8 @@ class RankProcess(Process):
             self._is_mismatched = core.is_mismatched
             if core.is_mismatched:
                 self._world.observer.add(seen.Mismatched, self._host.name, self.rank)
+        while core.struck_by:
+            self._world.observer.add(seen.Struck, core.struck_by.pop())
         if core.wake_at < self.armed_at:
             self.arm(core.wake_at)
 

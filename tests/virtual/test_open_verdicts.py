@@ -1,0 +1,60 @@
+"""Known issues of live verdicts, each as a run that should one day pass."""
+
+import pytest
+
+from firstfault.agent.core.traffic import Traffic
+from firstfault.sim.checker.deadline import late_verdicts
+from firstfault.sim.checker.run import Run
+from firstfault.sim.checker.swaps import swaps_come_in_time
+from firstfault.sim.history import Reported
+from firstfault.sim.virtual.run import run
+from tests.virtual.scenes import fault, outcome_of, scene
+from tests.virtual.starving import KINDS, starved
+from tests.virtual.test_indistinct import probes_pass  # noqa: F401
+from tests.virtual.test_innocents import REAL, answers
+
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+
+THREE = {"tp": 1, "pp": 1, "dp": 3}
+
+
+def played(*faults, **tables):
+    scenario = scene(*faults, **tables)
+    return Run(scenario, run(scenario))
+
+
+@pytest.mark.usefixtures("probes_pass")
+def test_a_dead_path_that_no_probe_or_counter_shows_has_both_ends_named(monkeypatch):
+    monkeypatch.setattr(Traffic, "look", lambda *_: None)
+    scenario = scene(fault("path_blackhole", "h0", "h1", one_way=True), job={"dp": 1})
+    assert answers(scenario)[0] == ("ambiguous", "h0", "h1")
+
+
+def test_a_host_whose_own_mount_is_stuck_is_named():
+    assert answers(scene(fault("storage_wait", "h1"), job=THREE))[0] == ("attributed", "h1")
+
+
+def test_its_replica_is_restarted_within_a_minute_of_the_verdict():
+    timing = REAL | {"collective_timeout_s": 150.0, "resync_s": 5.0}
+    seen = played(fault("storage_wait", "h1", at_s=25), job=THREE, timing=timing, duration_s=190)
+    assert not list(swaps_come_in_time(seen))
+
+
+def test_a_spare_that_is_cut_off_just_before_a_plan_is_given_no_place():
+    faults = fault("switch_down", "spare0", at_s=2.9), fault("gpu_fatal", "h1", at_s=3.0)
+    assert len(outcome_of(scene(*faults, job=THREE)).plans) == 1
+
+
+@pytest.mark.parametrize("who", ["agents", "coordinators"])
+def test_a_hang_is_named_in_time_by_processes_that_run_a_twentieth_of_the_time(who):
+    timing = REAL | {"step_s": 2.0}
+    with starved(KINDS[who], 6.0):
+        seen = played(fault("gpu_hang", "h1", at_s=20), job=THREE, timing=timing, duration_s=85)
+    assert not list(late_verdicts(seen))
+
+
+def test_status_does_not_say_training_two_steps_into_a_hang_in_the_first_round():
+    timing, job = REAL | {"step_s": 2.0, "told_step_s": 20.0}, THREE | {"elastic": False}
+    seen = played(fault("gpu_hang", "h1", at_s=0.1), job=job, timing=timing, duration_s=12)
+    late = (each for each in seen.history.of(Reported) if each.at_s - seen.zero_s > 5)
+    assert "training" not in {each.condition for each in late}
