@@ -10,8 +10,8 @@ A rank that was waiting for others was not at fault for that time. A view that t
 ends a wait across replicas, so if the rank fails to follow it, its stillness counts from when the
 host learned of that view, unless it was dropped for being stuck there. A wait inside a replica
 lives on, and so does its clock.
-If a wait begins or ends and the rank does not move, its stillness counts from then. So it does while
-a rank that had been waiting, or had an allowance, is suspended. Once it runs, its wait counts on.
+If a wait begins or ends and the rank does not move, its stillness counts from then. So it does
+while a rank that had a wait or an allowance is suspended. Once it runs again, its wait counts on.
 """
 
 from bisect import bisect_right
