@@ -73,6 +73,7 @@ def test_a_rank_that_the_first_release_started_finishes_without_saying_so(upgrad
     driver.do("on_message", "c0", orders())
     memory = replace(driver.memory, from_first_release=None) if upgraded else driver.memory
     driver = Driver(memory=memory, alive=[(0, 0), (1, 0)])
+    driver.publish(0)
     driver.do("on_exit", 0, 0, 0)
     assert len(driver.faults()) == faults
 
@@ -231,3 +232,12 @@ def test_a_host_is_no_spare_until_its_health_check_passes():
     assert not driver.beat.healthy
     driver.do("on_health", True)
     assert driver.beat.healthy
+
+
+@pytest.mark.parametrize(("generation", "faults"), [(0, 0), (1, 1)])
+def test_a_script_may_end_before_it_joins_unless_it_is_a_replacement(generation, faults):
+    driver = Driver()
+    view = View(number=generation, epoch=generation, generations={0: generation})
+    driver.do("on_message", "c0", orders(job=replace(JOB, elastic=True), view=view))
+    driver.do("on_exit", 0, generation, 0)
+    assert len(driver.faults()) == faults
