@@ -1,6 +1,7 @@
 """A log that is rotated while nobody reads it is read whole, or the loss is told."""
 
 import asyncio
+import bz2
 import gzip
 import lzma
 import os
@@ -125,7 +126,9 @@ def test_a_file_that_was_moved_elsewhere_is_told_of(tmp_path, before):
     assert read_around(log, change)[1] == 1
 
 
-@pytest.mark.parametrize(("suffix", "packer"), [("gz", gzip), ("xz", lzma)])
+@pytest.mark.parametrize(
+    ("suffix", "packer"), [("gz", gzip), ("xz", lzma), ("bz2", bz2), ("zst", lzma)]
+)
 @pytest.mark.parametrize("gone", [1, 2])
 def test_a_file_that_was_compressed_unread_is_read_or_told_of(tmp_path, gone, suffix, packer):
     (log := Log(tmp_path)).write(1)
@@ -142,7 +145,7 @@ def test_a_file_that_was_compressed_unread_is_read_or_told_of(tmp_path, gone, su
         log.old(gone).unlink()
 
     heard, losses = read_around(log, change)
-    lost = [f"line {3 - gone}"] * (packer is lzma)
+    lost = [f"line {3 - gone}"] * (suffix == "zst")
     assert (heard, losses) == ([line for line in log.lines if line not in lost], len(lost))
 
 
@@ -159,7 +162,6 @@ def test_after_a_reboot_only_that_boots_gpu_lines_are_news(tmp_path):
     uvloop.run(scenario())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the log's folder is searched")
 def test_a_file_that_was_rotated_into_another_folder_is_read(tmp_path):
     (log := Log(tmp_path)).write(1)
 
@@ -167,6 +169,31 @@ def test_a_file_that_was_rotated_into_another_folder_is_read(tmp_path):
         log.write(1)
         (tmp_path / "old").mkdir()
         log.path.rename(tmp_path / "old/kern.log.1")
+        log.write(1)
+
+    assert read_around(log, change)[0] == log.lines
+
+
+def test_another_hosts_rotated_log_in_a_subfolder_is_not_read(tmp_path):
+    (log := Log(tmp_path)).write(1)
+
+    def change():
+        log.path.unlink()
+        (tmp_path / "h7").mkdir()
+        (tmp_path / "h7/kern.log.1").write_text("of another host\n")
+        log.write(1)
+
+    assert read_around(log, change) == (log.lines, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing says where it went")
+def test_a_file_that_was_rotated_out_of_the_logs_folder_is_read(tmp_path):
+    (tmp_path / "log").mkdir()
+    (log := Log(tmp_path / "log")).write(1)
+
+    def change():
+        log.write(1)
+        log.path.rename(tmp_path / "kern.log.1")
         log.write(1)
 
     assert read_around(log, change)[0] == log.lines

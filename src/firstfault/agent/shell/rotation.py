@@ -4,11 +4,15 @@ An inode and a size do not identify a place: a truncated file grows again, and a
 inode is used again. The bytes just before the place do.
 """
 
+import bz2
 import gzip
+import lzma
 import os
 import re
 import zlib
+from collections.abc import Callable
 from contextlib import suppress
+from io import BufferedIOBase
 from math import inf
 from pathlib import Path
 from typing import NamedTuple
@@ -16,9 +20,14 @@ from typing import NamedTuple
 from msgspec import Struct
 
 TAIL_BYTES = 512  # before a place, by which it is known
-MAX_UNPACKED_BYTES = 64 << 20  # which holds up the agent for a few tenths of a second
 _FIRST_DATE = 100_000  # as YYMMDD
 _COMPRESSED = r"\.(?:gz|xz|bz2|zst|lz4)"
+# Each with the most text that it may give, which holds up the agent for a few tenths of a second.
+_UNPACKERS: dict[str, tuple[Callable[[Path], BufferedIOBase], int]] = {
+    ".gz": (gzip.GzipFile, 64 << 20),
+    ".xz": (lzma.LZMAFile, 24 << 20),
+    ".bz2": (bz2.BZ2File, 4 << 20),
+}
 
 
 class Cursor(Struct, frozen=True, array_like=True):
@@ -43,12 +52,15 @@ class Rotated(NamedTuple):
         """A descriptor of its plain text. Raises OSError."""
         if not self.packing:
             return os.open(self.path, os.O_RDONLY | os.O_NONBLOCK)
+        if self.packing not in _UNPACKERS:
+            raise OSError(f"{self.path} is in a format that Python cannot unpack")
+        unpack, most = _UNPACKERS[self.packing]
         try:
-            with gzip.open(self.path) as packed:
-                text = packed.read(MAX_UNPACKED_BYTES + 1)
-        except (EOFError, zlib.error) as error:
+            with unpack(self.path) as packed:
+                text = packed.read(most + 1)
+        except (EOFError, zlib.error, lzma.LZMAError) as error:
             raise OSError(f"{self.path} is damaged: {error}") from error
-        if len(text) > MAX_UNPACKED_BYTES:
+        if len(text) > most:
             raise OSError(f"{self.path} is too large to unpack")
         with open(os.memfd_create("log"), "wb") as plain:
             plain.write(text)
@@ -103,8 +115,19 @@ def _holds(descriptor: int, cursor: Cursor) -> bool:
 def since(log: Path, cursor: Cursor) -> tuple[Rotated | None, list[Rotated]]:
     """The rotated file that holds the cursor's place, if any does, and those after it in order.
 
-    A file is later only by both its name and its time, since unpacking makes one look new.
+    A subfolder, such as logrotate's `olddir`, counts only if it holds that place: it may have
+    another host's logs.
     """
+    home, later = _since(log, cursor)
+    with suppress(OSError):
+        for folder in () if home else filter(Path.is_dir, log.parent.iterdir()):
+            if (found := _since(folder / log.name, cursor))[0]:
+                return found
+    return home, later
+
+
+def _since(log: Path, cursor: Cursor) -> tuple[Rotated | None, list[Rotated]]:
+    """A file is later only by both its name and its time, since unpacking makes one look new."""
     later: list[Rotated] = []
     for each in rotated(log):
         if cursor.modified_ns is not None and each.modified_ns < cursor.modified_ns:
