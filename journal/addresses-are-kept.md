@@ -40,4 +40,4 @@ beforehand. The last covers everybody else, and only while look-ups fail.
 
 ## Not done
 
-`MASTER_ADDR` stays a name. PyTorch's store retries a name until it resolves, but would retry a stale address for ever.
+`MASTER_ADDR` stays a name [unless the servers fail](bugs/agent/a-restart-waited-for-the-name-servers.md). PyTorch's store retries a name until it resolves, but would retry a stale address for ever.

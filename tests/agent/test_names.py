@@ -78,6 +78,15 @@ def test_a_silent_server_holds_up_nothing_that_has_an_address(records):
     answer.set()
 
 
+@pytest.mark.parametrize(
+    ("record", "used"), [("10.0.0.2", "a.test"), (DENIED, "a.test"), (FAILS, "10.0.0.1")]
+)
+def test_ranks_meet_at_a_kept_address_only_while_the_servers_fail(tmp_path, records, record, used):
+    (kept := tmp_path / "kept").write_text('{"a.test": "10.0.0.1"}')
+    records["a.test"] = record
+    assert AddressBook(kept).stand_in_for("a.test") == used
+
+
 def test_a_hosts_own_word_serves_only_while_look_ups_do_not(records):
     book, records["a.test"] = AddressBook(), "10.0.0.1"
     after_a_look_up(book, "a.test")

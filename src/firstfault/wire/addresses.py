@@ -11,7 +11,7 @@ import asyncio
 import socket
 import threading
 import time
-from concurrent.futures import Future
+from concurrent.futures import Future, wait
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -31,6 +31,8 @@ SLOW_S = 0.25  # a look-up that takes longer counts as failing until it ends
 DENIED_KEPT_S = 900.0  # far longer than it takes to name a dead host that has lost its name
 MAX_LOOKUPS = 64  # under way; each has a thread, since `getaddrinfo` may block for many seconds
 MAX_NAMES = 1 << 14
+PATIENCE_S = 3.0  # for a fresh address, before a kept one serves
+_DENIALS = (socket.EAI_NONAME, socket.EAI_NODATA)
 
 _log = structlog.get_logger()
 
@@ -102,6 +104,17 @@ class AddressBook:
         is_slow = entry.lookup is not None and time.monotonic() - entry.looked_at_s > SLOW_S
         return is_slow or entry.error is not None
 
+    def stand_in_for(self, name: str) -> str:
+        """The name, unless its servers fail. One that they deny may be getting a new address."""
+        with self._lock:
+            self._read_kept()
+        if (kept := self.peek(name)) and kept != name and (lookup := self.refresh(name)):
+            is_late = not wait([lookup], PATIENCE_S).done
+            error = self._entries[name].error
+            if is_late or (error and error.errno not in _DENIALS):
+                return kept
+        return name
+
     def suggest(self, name: str, address: str) -> None:
         """The address that a host has given as its own. It serves while look-ups do not."""
         is_of_use = self.peek(name) is None or self.is_failing(name)
@@ -157,7 +170,7 @@ class AddressBook:
         with self._lock:
             lookup, now_s = entry.lookup, time.monotonic()
             entry.lookup, entry.looked_at_s, entry.error = None, now_s, error
-            is_denied = error is not None and error.errno in (socket.EAI_NONAME, socket.EAI_NODATA)
+            is_denied = error is not None and error.errno in _DENIALS
             entry.denied_since_s = min(entry.denied_since_s, now_s) if is_denied else inf
             if choices and entry.address not in choices:
                 entry.address = choices[0]

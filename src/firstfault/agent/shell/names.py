@@ -20,13 +20,12 @@ from firstfault.config.cluster import Config
 from firstfault.job.spec import Job
 from firstfault.job.view import View
 from firstfault.rank import run_folder as files
-from firstfault.wire.addresses import SLOW_S, AddressBook
+from firstfault.wire.addresses import PATIENCE_S, SLOW_S, AddressBook
 from firstfault.wire.messages import MAX_UNRESOLVED, Heartbeat
 from firstfault.wire.peers import Address, is_ip_address, is_loopback
 
 SITE_LOOKUPS_PER_S = 2000.0  # by all agents together, which sets each one's pace
 ROUND_GAP_S = 60.0  # between two rounds, or ten times as long as one takes
-OWN_LOOKUP_S = 3.0
 ASK_AGAIN_S = 10.0  # the coordinators may know no more than the name servers
 
 
@@ -57,7 +56,7 @@ class Names:
         """An earlier agent's word serves only if the servers fail: this host may have moved."""
         name = self._name(self._host)
         if not is_ip_address(name) and (lookup := self.book.refresh(name)):
-            await asyncio.wait([asyncio.wrap_future(lookup)], timeout=OWN_LOOKUP_S)
+            await asyncio.wait([asyncio.wrap_future(lookup)], timeout=PATIENCE_S)
 
     def follow(self, job: Job, view: View) -> None:
         """Where hosts are given by address, there is nothing to find."""
@@ -66,9 +65,11 @@ class Names:
             return
         place = view.places(job).get(self._host)
         inside, across = ([], []) if place is None else partners(job, view, place)
-        if self._rounds is None or inside + across != self._partners:
+        meets_at = [] if job.elastic else [view.holder(job, 0)]
+        wanted = list(dict.fromkeys(filter(None, inside + across + meets_at)))
+        if self._rounds is None or wanted != self._partners:
             self.close()
-            self._partners = inside + across
+            self._partners = wanted
             gap_s = len(job.hosts) / SITE_LOOKUPS_PER_S
             self._rounds = tasks.keep_running("looking up names", lambda: self._look_up(gap_s))
 

@@ -13,6 +13,7 @@ import time
 from collections.abc import Callable, Mapping
 from functools import cache, partial, wraps
 from importlib import import_module
+from pathlib import Path
 from typing import Any
 
 import torch
@@ -20,11 +21,12 @@ import torch.distributed as dist
 
 from firstfault.evidence.positions import RankState
 from firstfault.job.channels import group_channel
-from firstfault.rank.run_folder import STORE_VARIABLE, VARIABLE
+from firstfault.rank.run_folder import ADDRESSES, STORE_VARIABLE, VARIABLE, Assignment
 from firstfault.rank.watch import groups, shortcut
 from firstfault.rank.watch.observer import has_communicated, hide_from_compiler, observer
 from firstfault.rank.watch.publisher import publisher
 from firstfault.rank.watch.tracker import Call, Part
+from firstfault.wire.addresses import AddressBook
 
 # In a rendezvous, a rank's own error, such as a port in use, comes at once. A time-out does not.
 OWN_ERROR_S = 2.0
@@ -165,6 +167,9 @@ def _add_callback(plain: Any, future: Any, callback: Any) -> Any:
 
 
 def _init(plain: Any, *arguments: Any, **options: Any) -> Any:
+    if STORE_VARIABLE in os.environ and (name := os.environ.get("MASTER_ADDR")):
+        book = AddressBook(Path(Assignment.from_environment().run_dir, ADDRESSES))
+        os.environ["MASTER_ADDR"] = book.stand_in_for(name)
     result = _watch_init(plain, *arguments, **options)
     if STORE_VARIABLE in os.environ:
         groups.learn_world()
