@@ -81,6 +81,11 @@ def test_a_slow_host_is_charged_for_the_steps_that_it_lengthened():
     assert report.lost_s == pytest.approx(outcome.cost.lost_s, rel=0.25)
 
 
+def test_a_slow_host_that_keeps_its_place_is_charged_for_as_long():
+    report, _ = shown_and_seen({"spares": 0}, fault("straggler", "h3", at_s=20, factor=1.6))
+    assert report.lost_s == pytest.approx((report.trained_s - 20) * 0.6 / 1.6, rel=0.25)
+
+
 def test_a_slow_host_that_is_named_soon_is_not_charged_for_whole_steps():
     slow = fault("straggler", "h3", at_s=30.2, factor=4)
     report, outcome = shown_and_seen(ROOMY, slow, step_s=0.5)

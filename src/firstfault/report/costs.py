@@ -10,8 +10,9 @@ A *charge* opens with a verdict, a sit-out, a plan or a start with too few hosts
 by the first step after its replicas train again. The charges that are open in a period share its
 loss equally. A replica that is parked costs the others no time once they have stepped without it,
 so then its charge only counts the steps that it misses. A slow host is also charged for the steps
-by which it was named. A job that is ended as it stands still, with no verdict, is charged for that.
-If its hosts were not heard at the end, it may have trained, so that part of a loss is marked.
+by which it was named, and for those that it slows while it keeps its place. A job that is ended as
+it stands still, with no verdict, is charged for that. If its hosts were not heard at the end, it
+may have trained, so that part of a loss is marked.
 Nothing is decided on these figures. See journal/what-an-incident-cost.md.
 """
 
@@ -51,6 +52,8 @@ class Charge(Struct):
     from_ns: int = 0  # the last step before it; 0 if its proposer had seen none
     paid_ns: int = 0  # up to when it has cost the others time
     counted_ns: int = 0  # up to when it has cost anything
+    slow_host: str = ""  # for as long as it keeps its place
+    delay_s: float = 0.0  # by which that host made each step longer
 
     @property
     def began_ns(self) -> int:
@@ -99,11 +102,13 @@ class Costs:
                 charge.from_ns = charge.from_ns or pace.at_ns
         for charge in self.open:
             charge.replicas &= state.replicas.unproven
+            if not state.runs_ranks(charge.slow_host):
+                charge.slow_host = ""
         if pace and (self._is_later(pace) or self._begins_afresh(pace)):
             self._pace = pace
         self._usual = pace if pace and pace.step_s else self._usual
         for charge in self.open:
-            charge.settled = not charge.replicas and not self._pays(charge, pace)
+            charge.settled = not (charge.replicas or charge.slow_host or self._pays(charge, pace))
         self.open = [charge for charge in self.open if not charge.settled]
         self._paying = [charge for charge in self.open if self._pays(charge, pace)]
         for charge in self.open:
@@ -152,6 +157,10 @@ class Costs:
         for charge in charges:
             charge.counts_redone &= pace.step > 0
             charge.counted_ns = pace.at_ns
+            if charge.slow_host and not self._paying:
+                over_s = stood_s - gained * charge.usual_s
+                charge.lost_s += max(0.0, min(over_s, gained * charge.delay_s))
+                charge.paid_ns = pace.at_ns
             if pace.lineage == last.lineage:
                 # A replica that has rejoined with no copy took part in the latest step.
                 missed = max(0, gained * len(charge.replicas) - len(charge.replicas & rejoined))
@@ -239,6 +248,9 @@ class Costs:
         seen = bundle.decode(ruling.bundle).laggard if charge.cause == "slow" else None
         if isinstance(seen, Slowness) and seen.delay_s and (slow := slowdown(seen)):
             charge.lost_s, charge.usual_s = slow.samples * seen.delay_s, self._step_without_s(seen)
+            for each in self.open:  # the job keeps the pace of its slowest host
+                each.slow_host = ""
+            charge.slow_host, charge.delay_s = verdict.hosts[0], seen.delay_s
             charge.from_ns = wall_ns - int(slow.samples * (charge.usual_s + seen.delay_s) * 1e9)
         for earlier in [e for e in self.open if e.cause == "sit_out" and e.replicas & replicas]:
             charge.replicas |= earlier.replicas
