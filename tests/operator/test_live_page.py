@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import sys
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
@@ -9,7 +10,7 @@ import httpx
 import pytest
 from playwright.sync_api import expect
 
-from tests.operator.live import SCENARIO, Site
+from tests.operator.live import SCENARIO, Site, free_ports
 from tests.operator.staged import reserved_port, run, until
 
 pytestmark = pytest.mark.processes
@@ -116,3 +117,14 @@ def test_every_screen_tells_one_story_of_a_hang(page, tmp_path):
             site.kill_coordinator(name)
         expect(page).to_have_title("OLD - firstfault")
         until(lambda: prometheus.pages() == {"FirstfaultNoQuorum"})
+
+
+def test_the_address_that_up_prints_is_served(tmp_path):
+    command = ["firstfault", "up", "--dir", tmp_path / "up", "--port", str(free_ports(100))]
+    with subprocess.Popen([sys.executable, "-m", *command], stdout=subprocess.PIPE) as up:
+        try:
+            url = next(line for line in up.stdout if b"http://" in line).split()[-1].decode()
+            assert httpx.get(url, trust_env=False, timeout=60).status_code == 200
+        finally:
+            up.terminate()
+            up.communicate()

@@ -242,3 +242,16 @@ def test_a_card_comes_into_view_again_and_can_be_closed_even_for_no_host(page, u
     expect(page.locator("#why")).to_contain_text("h99")
     page.locator("#why .close").click()
     expect(page.locator("#why")).to_be_hidden()
+
+
+def test_a_spare_behind_a_dead_path_says_why_it_is_not_ready(page, tmp_path):
+    ledger = Ledger()
+    ledger.add(records.Begin(Job(hosts=("h0",), spares=("s0", "s1"))))
+    ledger.add(records.QueueDiagnosis(("s0", "s1")))
+    ledger.add(records.Diagnose(("s0", "s1")))
+    passed = dict.fromkeys(("s0", "s1"), records.Conclusion("passed", ""))
+    ledger.add(records.Diagnosed(1, passed, paths=(("s0", "s1"),)))
+    ledger.live = replace(ledger.live, ready_spares=("s0",))
+    with serving(tmp_path, ledger) as url:
+        page.goto(f"{url}/#host=s1")
+        expect(page.locator("#why")).to_contain_text("not ready: its path to s0 was dead")

@@ -62,6 +62,9 @@ def rows(history: History, live: Live | None, names: Iterable[str]) -> Iterator[
             usual = "not ready"  # unhealthy, still ending its ranks, or running other code
         if (now := state.host_state(host)) is HostState.DIAGNOSING:
             doing[host] = "diagnosing"
+        reason = aside.reason if aside else noted.text if noted else ""
+        if live and doing.get(host, usual) == "not ready":
+            reason = reason or _dead_paths(host, state)
         yield HostRow(
             host=host,
             standing=standing,
@@ -69,13 +72,18 @@ def rows(history: History, live: Live | None, names: Iterable[str]) -> Iterator[
             replicas=() if place is None else tuple(sorted(state.topology.replicas_at(place))),
             doing=doing.get(host, usual) if live else "",
             strikes=strikes.get(host, 0),
-            reason=aside.reason if aside else noted.text if noted else "",
+            reason=reason,
             against=tuple(Against(r.kind, r.text, r.wall_ns, r.incident) for r in reasons),
             state=now,
             diagnosis=diagnoses.latest(state.hosts.diagnoses, host),
             awaits_diagnosis=state.hosts.diagnoses.wanted(host) is not None,
             unwell=live.unwell.get(host, "") if live else "",
         )
+
+
+def _dead_paths(host: str, state: JobState) -> str:
+    ends = {end for pair in state.hosts.paths if host in pair for end in pair} - {host}
+    return f"its path to {hostlist.brief(ends)} was dead, so they are kept apart" if ends else ""
 
 
 def why(
@@ -131,6 +139,8 @@ def _answer(
         return f"{host} is not blamed, but gets no new place and is drained later: {row.reason}"
     if row.unwell:
         return f"{host} gets no place while it fails its health check: {row.unwell}"
+    if row.doing == "not ready" and row.reason:
+        return f"{host} is a spare, but is not ready: {row.reason}."
     if suspicions:
         how = "the job waits on it now" if live and live.moving is False else "it is suspected"
         return f"{host} is not blamed, but {how}: {suspicions[0]}"

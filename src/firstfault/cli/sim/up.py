@@ -1,6 +1,7 @@
 """`firstfault up`: a local cluster that lasts, to try the operator's commands on."""
 
 import shlex
+import socket
 from pathlib import Path
 
 import click
@@ -10,6 +11,7 @@ from firstfault.cli.sim.narrator import Narrator, heading
 from firstfault.config.loading import validate
 from firstfault.sim import lines
 from firstfault.sim import scenario as scenarios
+from firstfault.sim.history import Observation
 from firstfault.sim.processes import run
 from firstfault.sim.processes.director import RunFailed
 from firstfault.sim.processes.layout import Layout, packs_needed
@@ -58,22 +60,34 @@ def up(path: Path | None, folder: Path, port: int) -> None:
         narrator.introduce()
         if layout.packs:
             click.echo(layout.packing())
-        _show_what_to_try(layout, work)
+        first, is_shown = layout.config(None)["coordinator"][0], False
+        page = Address(first["host"], first["api_port"])
+
+        def watch(observed: Observation) -> None:
+            nonlocal is_shown
+            if not is_shown and (is_shown := _is_served(page)):
+                _show_what_to_try(layout, work, page)
+            narrator.watch(observed)
+
         try:
-            run.play(layout, work, None, narrator.watch)
+            run.play(layout, work, None, watch)
         except KeyboardInterrupt:
             click.echo(
                 f"\nStopped. Its records stay readable: firstfault incidents -d {work}/data/c0"
             )
 
 
-def _show_what_to_try(layout: Layout, work: Path) -> None:
-    api = layout.config(None)["coordinator"][0]
+def _is_served(page: Address) -> bool:
+    with socket.socket() as link:
+        return link.connect_ex((page.host, page.port)) == 0
+
+
+def _show_what_to_try(layout: Layout, work: Path, page: Address) -> None:
     host = layout.job.hosts[-1]
     record = shlex.quote(lines.render("xid48", host, 0.0).partition("] ")[2])
     heading("In another terminal, once the job has started")
     click.echo(f"  export FIRSTFAULT_CONFIG={shlex.quote(str(work / CONFIG_NAME))}")
-    click.echo(f"  firstfault status      # or open http://{api['host']}:{api['api_port']}/")
+    click.echo(f"  firstfault status      # or open http://{page}/")
     click.echo(
         f"  echo {record} \\\n    >> {shlex.quote(str(work / 'hosts' / host / 'kernel.log'))}"
     )
