@@ -24,6 +24,7 @@ from pydantic_core import ErrorDetails, InitErrorDetails, PydanticCustomError
 
 from firstfault.config.endpoints import MAX_FILE_BYTES
 from firstfault.job import hostlist
+from firstfault.job.spec import MAX_RANKS
 
 MAX_PROBLEMS = 100  # more would be slow to find, and of no help
 MAX_PROBLEM_LENGTH = 1000
@@ -174,7 +175,7 @@ def _hosts(value: Any) -> tuple[str, ...]:
     listed = isinstance(value, list | tuple) and all(isinstance(item, str) for item in value)
     if not listed and not isinstance(value, str):
         raise ValueError('should be a hostlist such as "gpu[001-016]", or an array of them')
-    return tuple(hostlist.expand(value))
+    return tuple(hostlist.expand(value, MAX_RANKS))
 
 
 def _name(value: Any) -> Any:

@@ -10,7 +10,7 @@ from collections.abc import Iterable
 from itertools import product
 from math import prod
 
-MAX_HOSTS = 1 << 17
+MAX_HOSTS = 1 << 17  # in a request, which a coordinator expands as it serves it
 MAX_NAME_LENGTH = 253  # as for a DNS name
 MAX_TEXT_LENGTH = 16 << 20
 
@@ -34,29 +34,27 @@ def is_host_name(name: str) -> bool:
     return len(name) <= MAX_NAME_LENGTH and _NAME.fullmatch(name) is not None
 
 
-def expand(text: str | Iterable[str]) -> list[str]:
+def expand(text: str | Iterable[str], limit: int = MAX_HOSTS) -> list[str]:
     """Every host of one hostlist, or of several. Raises HostlistError."""
     text = text if isinstance(text, str) else "\n".join(text)
     if len(text) > MAX_TEXT_LENGTH:
         raise HostlistError(f"the hostlist is longer than {MAX_TEXT_LENGTH} characters")
     hosts: list[str] = []
     for term in _TERM.finditer(_COMMENT.sub("", text)):
-        hosts.extend(_expand_term(term[0], MAX_HOSTS - len(hosts)))
+        hosts.extend(_expand_term(term[0], limit, limit - len(hosts)))
     return hosts
 
 
-def _expand_term(term: str, room: int) -> list[str]:
+def _expand_term(term: str, limit: int, room: int) -> list[str]:
     if term in "[]":
         raise HostlistError(f"the hostlist has a {term!r} with no partner")
     parts = _BRACKETS.split(term)
     # Sizes are checked before any work that grows with them. Each bracket adds a character.
     if len(parts) // 2 + sum(map(len, parts[::2])) > MAX_NAME_LENGTH:
         raise HostlistError(f"{_quote(term)} has names of over {MAX_NAME_LENGTH} characters")
-    brackets = (
-        [_ranges(body, term) for body in parts[1::2]] if term.count(",") <= MAX_HOSTS else None
-    )
+    brackets = [_ranges(body, term) for body in parts[1::2]] if term.count(",") <= limit else None
     if brackets is None or prod(sum(len(r) for r, _ in ranges) for ranges in brackets) > room:
-        raise HostlistError(f"the hostlist passes the limit of {MAX_HOSTS} hosts at {_quote(term)}")
+        raise HostlistError(f"the hostlist passes the limit of {limit} hosts at {_quote(term)}")
     choices = [[part] for part in parts]
     choices[1::2] = [
         [str(number).zfill(width) for numbers, width in ranges for number in numbers]
