@@ -61,8 +61,13 @@ runs() { # whether that job is this one, and has not ended
   look
   [[ $job == "slurm-$SLURM_JOB_ID" && $condition != ended ]]
 }
+is_superseded() { # Slurm requeued the job while this node was cut off. The new run has the same id
+  [[ $(scontrol show job "$SLURM_JOB_ID" 2>&1) =~ JobState=RUNNING.*[[:space:]]Restarts=([0-9]+) ]] &&
+    ((BASH_REMATCH[1] > ${SLURM_RESTART_COUNT:-0}))
+}
+unmark() { is_superseded || rm -f "$mark"; }
 stop_now() { # as failed, if it was given up
-  if runs; then firstfault stop --now --yes --wait 0 ${reason:+"--failed=$reason"} || true; fi
+  if runs && ! is_superseded; then firstfault stop --now --yes --wait 0 ${reason:+"--failed=$reason"} || true; fi
 }
 is_preempted() { # in a grace time, Slurm has ended the steps, and has yet to end this script
   local shown
@@ -80,7 +85,7 @@ await_preemption() { # a script that exits by itself is not requeued
 give_up() {
   await_preemption
   reason=$1
-  rm -f "$mark"
+  unmark
   echo "firstfault: giving up: $1" >&2
   exit 1
 }
@@ -222,4 +227,4 @@ for _ in {1..30}; do # a coordinator that lags may lack the end
   sleep 2
 done
 if [[ $how == "the job ended (stopped)"* ]]; then await_preemption; elif [[ $how ]]; then give_up "$how"; fi
-rm -f "$mark"
+unmark

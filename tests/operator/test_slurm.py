@@ -101,6 +101,14 @@ def test_a_script_runs_again_after_a_reboot_only_if_it_may(
     assert (tmp_path / "calls").read_text().count("start job") == starts
 
 
+def test_a_script_that_outlived_its_requeue_leaves_the_new_run_alone(url, tmp_path):
+    env = stage(tmp_path) | {"SHOWN": "JobState=RUNNING Reason=None\n   Requeue=1 Restarts=1"}
+    (tmp_path / "srun").write_text("#!/bin/sh\n")
+    assert "srun has ended" in submit(env).stderr
+    assert "stop" not in (tmp_path / "calls").read_text()
+    assert (tmp_path / "job-7.running").exists()
+
+
 def test_a_job_that_may_not_run_again_ends_as_failed(url, tmp_path):
     env = stage(tmp_path, {"job": "slurm-7"}) | {"SLURM_RESTART_COUNT": "1"}
     (tmp_path / "job-7.running").touch()

@@ -196,6 +196,12 @@ def test_syncing_the_output_syncs_the_log(run, tmp_path, flags):
 
 
 @pytest.mark.job
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its output is a pipe")
+def test_a_program_that_is_not_python_can_sync_its_output(run):
+    assert run("--no-python", "sh", "-c", "echo loss; sync /dev/stdout").wait() == 0
+
+
+@pytest.mark.job
 def test_a_program_that_dies_because_it_cannot_sync_a_pipe_gets_no_host_named(run):
     job = run("--local-hosts=2", "--no-python", "sh", "-c", "echo loss; sync /dev/stdout")
     assert job.wait() != 0 and "Invalid argument" in job.output

@@ -1,10 +1,13 @@
 """`firstfault run --rehearse` finds out in a few steps whether a script survives faults."""
 
+import os
+
 import pytest
 from click.testing import CliRunner
 
 from firstfault.cli.run.command import run as command
 from firstfault.cli.run.rehearsal import conclusion
+from firstfault.rank.originals import Originals
 from firstfault.rank.rehearsal import Event, Scratch
 from tests.run.conftest import needs_torch, script
 
@@ -116,3 +119,22 @@ def test_no_export_leaves_the_scratch_folder(tmp_path, path):
 def test_a_job_that_cannot_be_rehearsed_is_refused(flags, words):
     result = CliRunner().invoke(command, ["--rehearse", *flags, __file__])
     assert result.exit_code == 2 and words in result.output
+
+
+def test_a_rehearsal_that_ends_late_destroys_no_file_of_another_run(tmp_path):
+    (export := tmp_path / "model.pt").write_text("old"), os.utime(export, (1, 1))
+    (scratch := tmp_path / "logs/rehearsal").mkdir(parents=True)
+    (originals := Originals(scratch)).begin()
+    originals.on_event("open", (export, "w", os.O_WRONLY))
+    export.write_text("of a real run")
+    displaced = originals.put_back()
+    assert [each.read_text() for each in displaced.rglob("model.pt")] == ["of a real run"]
+
+
+@pytest.mark.job
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Python announces no such write")
+def test_a_rehearsal_puts_back_what_another_program_has_replaced(run, tmp_path):
+    (tmp_path / "export").write_text("real")
+    path = script(tmp_path, 'import os; os.system("echo rehearsed > export")')
+    run("--elastic", "--rehearse", "--local-hosts=2", path, cwd=tmp_path).wait()
+    assert (tmp_path / "export").read_text() == "real"

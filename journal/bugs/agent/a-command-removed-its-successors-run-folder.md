@@ -14,3 +14,6 @@ deleted. A waiter writes its rank's status before the agent learns of the exit, 
 name can be used again. What stays of it afterwards never rotates the log.
 
 **Test.** `test_an_agent_that_leaves_for_good_removes_the_run_folder_under_its_lock` in `tests/agent/test_effects.py`.
+
+**It came back.** The fix that lets `run` outlive its agent removed the folder with no lock, if the agent was
+down at the end. It now leaves the folder.

@@ -44,12 +44,16 @@ class Originals:
 
         setattr(module, name, write)
 
-    def put_back(self) -> None:
+    def put_back(self) -> Path | None:
+        """Returns the folder of the files that it displaced, which another run may have written."""
+        displaced = self._logs / "displaced"
         for kept in _files_in(self._kept):
-            (path := "/" / kept.relative_to(self._kept)).parent.mkdir(parents=True, exist_ok=True)
-            if kept.is_symlink() or path.is_symlink():
-                path.unlink(missing_ok=True)
-            shutil.copy2(kept, path, follow_symlinks=False)
+            path = "/" / (name := kept.relative_to(self._kept))
+            if os.path.lexists(path):
+                _copy_over(path, displaced / name)
+            _copy_over(kept, path)
+            kept.unlink()
+        return displaced if displaced.exists() else None
 
     def _keep(self, event: str, name: object, folder: int = -1) -> None:
         if not isinstance(name, str | bytes | os.PathLike) or vars(_thread):
@@ -81,6 +85,13 @@ class Originals:
             draft.unlink()
         if is_moving:
             moved.touch()
+
+
+def _copy_over(source: Path, path: Path) -> None:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    if source.is_symlink() or path.is_symlink():
+        path.unlink(missing_ok=True)
+    shutil.copy2(source, path, follow_symlinks=False)
 
 
 def _files_in(path: Path) -> list[Path]:

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from collections.abc import Callable
 from contextlib import suppress
 from enum import StrEnum
 from pathlib import Path
@@ -35,9 +36,10 @@ class Scratch:
         """Where a file goes that the script has asked for at `path`."""
         return self.folder.joinpath("exports", *Path(os.path.abspath(path)).parts[1:])
 
-    def close(self) -> None:
+    def close(self, say: Callable[[str], object]) -> None:
         """Puts back what the script has replaced. If that fails, the folder keeps its copies."""
-        Originals(self.folder).put_back()
+        if displaced := Originals(self.folder).put_back():
+            say(f"replaced files were put back; what had taken their places is in {displaced}")
         shutil.rmtree(self.folder, ignore_errors=True)
 
     def is_first(self, name: str) -> bool:

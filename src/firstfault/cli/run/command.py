@@ -159,7 +159,7 @@ def _launch(
     scratch = Scratch(path.parent / "rehearsal") if options.rehearse else None
     if scratch:
         scratch.folder.mkdir()
-        stack.callback(scratch.close)
+        stack.callback(scratch.close, console.say)
         environment[REHEARSAL_VARIABLE] = str(scratch.folder)
         console.say(rehearsal.OPENING)
     launcher = partial(

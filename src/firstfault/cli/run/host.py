@@ -1,7 +1,6 @@
 """One of the hosts that `firstfault run` plays: an agent, and the ranks that it starts."""
 
 import asyncio
-import shutil
 from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
@@ -67,11 +66,10 @@ class LocalHost:
             await self._agent.finish(timeout_s)
 
     def close(self, for_good: bool = False) -> None:
+        """With no agent it holds no lock, so the run folder may be another's by now, and stays."""
         self._stand_in.close()
         if self._agent:
             agent, self._agent = self._agent, None
             agent.close(for_good)
         elif self.has_started:
             self.launcher.close()
-            if for_good:
-                shutil.rmtree(self.paths.run, ignore_errors=True)

@@ -1,0 +1,15 @@
+# A rehearsal that ended late could destroy a newer real file
+
+**Found by.** A review of what a paused or replaced process can still do.
+
+**How it showed.** A rehearsal replaces a file and is suspended. A real run writes that file. The rehearsal then puts the old
+one back over it.
+
+**Cause.** Nothing says who last wrote a file.
+
+**Fix.** What is displaced is kept beside the logs, and the command says where. Telling writers apart by time was the first
+idea, but a rehearsal's own log is written long after it is opened, and its ranks may wake after the real write.
+
+**Test.** `test_a_rehearsal_that_ends_late_destroys_no_file_of_another_run`.
+
+**Costs and limits.** The rehearsal's own versions stay on the logs' disk.
