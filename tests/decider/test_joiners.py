@@ -1,5 +1,7 @@
 """A joiner holds the state once it has trained, whether or not its own agent can say so."""
 
+import pytest
+
 from tests.decider.site import Site
 
 
@@ -33,5 +35,10 @@ def test_so_its_last_twins_death_within_those_steps_rolls_nothing_back():
     assert last_twin_dies_beside_an_unheard_joiner(after_s=2).scope == "partial"
 
 
-def test_a_joiner_that_has_taken_no_step_is_not_counted_on():
-    assert last_twin_dies_beside_an_unheard_joiner(after_s=0.5).escalation == "no_live_holder"
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing has told of it")
+
+
+@pytest.mark.parametrize("copied", ["half", pytest.param("all", marks=UNSEEN)])
+def test_before_its_first_step_it_is_counted_on_only_with_the_whole_state(copied):
+    plan = last_twin_dies_beside_an_unheard_joiner(after_s=0.5)
+    assert plan.escalation == (None if copied == "all" else "no_live_holder")
