@@ -117,6 +117,7 @@ class Ruling(_Record, frozen=True):
     ] = ()  # its own, if it needs no plan; of a held one that it narrows
     ahead_s: dict[str, float] = {}  # hosts' clocks, of the entry's, where they are far from it
     readings: dict[str, tuple[Reading, ...]] = {}  # of those set in this epoch, oldest first
+    accompanied: tuple[str, ...] = ()  # those of its hosts that went away as some other did
 
 
 class ClockSet(_Record, frozen=True):

@@ -45,6 +45,36 @@ def test_hosts_that_lose_power_together_and_boot_one_by_one(first, second, out, 
     assert list(site.state.aside) == out
 
 
+@pytest.mark.parametrize(("apart_s", "is_shared"), [(0, True), (10, False)])
+def test_ports_that_go_down_together_are_one_outage_though_heartbeats_go_on(apart_s, is_shared):
+    site = PoolSite.training()
+    for host in ("h1", "spare0"):
+        site.wait(apart_s)
+        site.says[host] = {"unplugged": True}
+    site.wait(6)
+    del site.says["spare0"]
+    site.wait(20)
+    assert ("h1" in site._decider._roster.lost_together(site._now_s)) == is_shared
+
+
+@pytest.mark.parametrize("is_shared", [True, False])
+def test_an_outage_is_still_shared_when_its_plan_comes_minutes_later(is_shared):
+    site = PoolSite.training(elastic=False)
+    site.ask(records.Pause())
+    lose_power(site, *["spare0"] * is_shared, "h1")
+    site.ask(records.Resume())
+    assert site.state.plans[0].closings[0].aside["h1"].counts != is_shared
+
+
+def test_a_shared_outage_that_passed_excuses_no_later_one():
+    cluster, silent = Cluster(spares=4), verdict("h2", trouble="absent")
+    cluster.apply(records.Ruling(silent, b"", held="it may resume", accompanied=("h2",)))
+    cluster.apply(records.Dismiss((1,)))
+    cluster.wall_ns += 600 * S
+    cluster.fail(silent)
+    assert cluster.state.aside["h2"].counts
+
+
 def test_a_later_verdict_shows_that_an_outage_was_shared():
     cluster = Cluster(spares=4)
     cluster.fail(verdict("h2", trouble="lost"))

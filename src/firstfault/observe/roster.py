@@ -48,6 +48,7 @@ class Roster:
         self.stranded: set[str] = set()  # spares that the job is not known to reach
         self.failed_a_test: set[str] = set()  # by their own word, which the ledger may have too
         self._outages: dict[str, tuple[float, float]] = {}  # that ended lately: from when, to when
+        self._unplugged_at_s: dict[str, float] = {}  # since when, of those with a port down
         self.leaving: set[str] = set()
         self._stuck: set[str] = set()  # their connections to some host are
         self._kernel_answered_at_s: dict[str, float] = {}
@@ -112,6 +113,10 @@ class Roster:
             return beat  # overtaken on the way, so it changes nothing
         self.beats[host] = beat
         self.refused += beat.refused - (previous.refused if previous else 0)
+        if beat.unplugged:
+            self._unplugged_at_s.setdefault(host, now_s)
+        elif now_s - (down_at_s := self._unplugged_at_s.pop(host, now_s)) >= SHORTEST_OUTAGE_S:
+            self._outages[host] = down_at_s, now_s
         self.phases.pop(host, None)
         (self.idle.discard if beat.duties else self.idle.add)(host)
         for duty in beat.duties:
@@ -267,10 +272,10 @@ class Roster:
         return self.unheard_s(now_s).keys() - self.missed_only_here(state, now_s) - vouched
 
     def lost_together(self, now_s: float) -> set[str]:
-        """Hosts that are silent or just back, and went with another, or with this coordinator."""
+        """Those that are away or just back, and went with another, or with this coordinator."""
         lately = self._outages.items()
         self._outages = {host: each for host, each in lately if now_s - each[1] < OUTAGE_KEPT_S}
-        began_s = {host: from_s for host, (from_s, _) in self._outages.items()}
+        began_s = self._unplugged_at_s | {h: from_s for h, (from_s, _) in self._outages.items()}
         began_s |= {h: self._heard_at_s[h] for h in self.overdue_s(now_s, SHORTEST_OUTAGE_S)}
         return {host for host, at_s in began_s.items() if at_s == -inf} | {
             host

@@ -148,17 +148,20 @@ class Hosts:
                     }
                     self.lately_released.update(dict.fromkeys(record.hosts, wall_ns))
 
-    def name(self, verdict: Verdict, incident: int, wall_ns: int) -> None:
+    def name(self, ruling: records.Ruling, incident: int, wall_ns: int) -> None:
         """A verdict may show that another host's outage was not that host's own."""
-        if away := [h for f in verdict.findings if f.trouble in OUTAGES for h in f.hosts]:
+        if away := [h for f in ruling.verdict.findings if f.trouble in OUTAGES for h in f.hosts]:
             for host, outage in self.outages.name(dict.fromkeys(away), incident, wall_ns).items():
                 self.standings.excuse(host, outage.incidents)
+        for host in set(away).intersection(ruling.accompanied):
+            self.outages.latest[host].is_shared = True
 
     def close(
         self, closing: Closing, verdict: Verdict, holders: Container[str], wall_ns: int
     ) -> None:
         """A struck host that has lost its place is tested as a spare."""
         self.standings.close(closing, verdict, wall_ns, self._index)
+        self.outages.end(verdict.hosts if closing.how == "resumed" else ())
         for host in closing.struck:
             if host not in holders and host not in self.standings.aside:
                 why = self.standings.strikes[host][-1].text

@@ -129,7 +129,11 @@ class Incidents:
             return None
         self._holds.look(case, now.mono_s)
         if case and (verdict := conclude(case)):
-            return self._closing_the_narrowed(self._rule(case, verdict, now))
+            record = self._closing_the_narrowed(self._rule(case, verdict, now))
+            if not isinstance(record, records.Ruling):
+                return record
+            together = self._roster.lost_together(now.mono_s)  # its closing may come much later
+            return replace(record, accompanied=tuple(h for h in verdict.hosts if h in together))
         return self._settle_held(case, now)
 
     def _rule(self, case: Case, verdict: Verdict, now: Now) -> Record:

@@ -207,7 +207,7 @@ class JobState(Identity):
                 self._begin(record)
             case records.Ruling():
                 self.casebook.open(record, self.slot - 1, view.epoch, entry.wall_ns)
-                self.hosts.name(record.verdict, len(self.incidents), entry.wall_ns)
+                self.hosts.name(record, len(self.incidents), entry.wall_ns)
             case records.Suspect():
                 verdict = self.incidents[record.incident - 1].verdict
                 self.hosts.suspect(record, verdict, entry.wall_ns)
