@@ -15,7 +15,7 @@ from firstfault.evidence.events import Lane
 from firstfault.evidence.positions import Probe
 from firstfault.job import hostlist
 from firstfault.job.diagnosis import Test, TestResult
-from firstfault.job.spec import Job
+from firstfault.job.spec import MAX_RANKS, Job
 from firstfault.job.view import Checkpoint, PassedOver, View
 
 PAST_STEP = 1 << 30
@@ -158,7 +158,7 @@ class PackedJob(Struct, frozen=True, array_like=True):
 
 @lru_cache(maxsize=2)
 def _expand(hosts: str) -> tuple[str, ...]:
-    return tuple(hostlist.expand(hosts))
+    return tuple(hostlist.expand(hosts, MAX_RANKS))
 
 
 GROWING = ("moved", "generations", "returned")  # of a view; within a lineage no key is removed
