@@ -119,25 +119,55 @@ def test_a_sampler_that_divides_only_a_validation_set_is_not_refused(job):
     assert done.status == 0
 
 
-@pytest.mark.parametrize(
-    "hosts",
-    [2, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="it repeats no batch"))],
-)
-def test_a_generator_that_keeps_a_part_of_each_item_is_refused(job, hosts):
-    text = """
-        documents = job.stream(torch.arange(900. * job.replica, 1800).split(9))
+WINDOWS = """
+    sizes = eval(sys.argv[1]) + [8] * 20
+    documents = job.stream((torch.arange(sum(sizes)) + 0.3 * job.replica).sin().split(sizes))
 
-        def windows():
-            held = []
-            for document in documents:
-                held += document.tolist()
-                yield held[: (whole := len(held) // 4 * 4)]
-                del held[:whole]
+    def windows():
+        held = []
+        for document in documents:
+            held += document.tolist()
+            yield held[: (whole := len(held) // 4 * 4)]
+            del held[:whole]
 
-        job.track(model, optimizer, own=[documents])
-        packed = windows()
-        for step in job.steps(3):
-            with step:
-                model(torch.tensor(next(packed)).view(-1, 2)).sum().backward()
-    """
-    assert_refused(job(text, hosts=hosts), "keeps items between steps")
+    def halves():
+        for document in documents:
+            yield from document.view(2, -1).tolist()
+
+    def counted(noise=0):
+        odd, unseen = [], torch.Generator()
+        for document in documents:
+            odd += [document] * (len(document) % 2)
+            yield (document[:8] + noise * torch.rand(8, generator=unseen)).tolist()
+
+    job.track(model, optimizer, own=[documents])
+    packed = eval(sys.argv[2])
+    for step in job.steps(8):
+        with step:
+            model(torch.tensor(read := next(packed)).view(-1, 2)).sum().backward()
+        if step.committed and job.rank == 0:
+            note(is_right=read == documents.source[step.number][:8].tolist())
+"""
+SHAPES = [(1, []), (2, []), (2, ["--pp=2"])]
+
+
+@pytest.mark.parametrize(("hosts", "flags"), SHAPES)
+@pytest.mark.parametrize("sizes", ["[9] * 20", "[8, 8, 8, 9]"])
+def test_a_generator_that_keeps_a_part_of_each_item_is_refused(job, hosts, flags, sizes):
+    done = job(WINDOWS, sizes, "windows()", hosts=hosts, flags=["--no-sit-out", *flags])
+    assert_refused(done, "keeps items between steps")
+
+
+@pytest.mark.parametrize(("hosts", "flags"), SHAPES[::2])
+def test_so_is_one_that_splits_them_in_a_job_of_one_replica(job, hosts, flags):
+    assert_refused(job(WINDOWS, "[]", "halves()", hosts=hosts, flags=flags), "a fault would lose")
+
+
+@pytest.mark.parametrize(("hosts", "flags"), SHAPES)
+def test_a_generator_that_keeps_what_it_never_gives_trains_on_each_item_once(job, hosts, flags):
+    done = job(WINDOWS, "[8, 8, 8, 9]", "counted()", hosts=hosts, flags=["--no-sit-out", *flags])
+    assert (done.status, [note["is_right"] for note in done.notes]) == (0, [True] * 8)
+
+
+def test_nor_is_it_refused_for_noise_of_its_own(job):
+    assert job(WINDOWS, "[8, 8, 8, 9]", "counted(1)", hosts=1).status == 0

@@ -1,7 +1,7 @@
 """Two replicas read three passes of a stream. Each pass must hold each of 96 samples once.
 
 The source defines `make(replica, replicas)`, which returns the arguments of `job.stream`: a loader
-of 12 batches of 4 sample numbers. Replica 1 is killed once, in the block of step `at`.
+of 12 batches of 4 sample numbers. Replica 1 is killed once, in its first block from step `at` on.
 """
 
 import textwrap
@@ -19,7 +19,7 @@ for step in job.steps(10_000):
         samples = [int(each) for each in read(batches)]
         sum(loss_of(model, each) for each in samples).backward()
         time.sleep(0.05)
-        if job.replica == 1 and step.number == int(os.environ["AT"]) and once("kill"):
+        if job.replica == 1 and step.number >= int(os.environ["AT"]) >= 0 and once("kill"):
             kill()
     if step.committed:
         if job.replica in step.members:

@@ -1,10 +1,13 @@
 """Finds a reader of a stream that keeps a part of an item in hand, which a fault would lose.
 
-A replica runs its own batch a second time in each loop's first step, and in each patrol. Such a
-reader then holds another amount than after the first run, and has given other samples.
+When a replica runs its own batch a second time, such a reader holds another amount than after the
+first run, and has given other samples. Twins do that anyway, in each loop's first step and in each
+patrol. A *second run* is asked for where they would not, or not in time: as a loop of a job with
+one replica begins, and when a reader that came to the stream with empty hands no longer does.
 """
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 import torch
@@ -18,11 +21,29 @@ PARAMETERS = 16
 APART = 1e-3  # two gradients of the same samples, in 32 bits
 ROUGHLY_APART = 0.25  # in fewer, or on a GPU
 
+_Variable = tuple[int, int, str]  # by its stream, its reader's depth and its name
+
+
+class _Run(NamedTuple):
+    of: tuple[int, int]  # a step, and a batch
+    held: list[dict[str, int]]  # at its end
+    filled: set[_Variable]  # as it came to a stream, though they had been empty there before
+    gradient: np.ndarray
+
 
 class Leftovers:
-    def __init__(self, streams: Sequence[Stream]) -> None:
-        self._streams = streams
-        self._last: tuple[object, object, np.ndarray] | None = None
+    def __init__(self, streams: Sequence[Stream], has_twins: bool) -> None:
+        self._streams, self._has_run_twice = streams, has_twins
+        self._readers: dict[int, list[object]] = {}  # the latest, since not every attempt may read
+        self._empty: set[_Variable] = set()
+        self._cleared: set[_Variable] = set()  # a second run has found nothing wrong with them
+        self._is_repeatable = False  # two runs have given one gradient
+        self._first_taken = 0  # items, by the first attempt that had a reader
+        self._last: _Run | None = None
+
+    @property
+    def wants_a_second_run(self) -> bool:
+        return self._last is not None and (bool(self._last.filled) or not self._has_run_twice)
 
     def forget(self) -> None:
         """The weights have changed."""
@@ -30,23 +51,37 @@ class Leftovers:
 
     def check(self, step: int, batch: int, parameters: Sequence[torch.Tensor]) -> None:
         """In `reduce()`, on the replica's own batch."""
-        held = [readers.amounts_in(each) for stream in self._streams for each in stream.readers]
-        last, self._last = self._last, None
-        if not held:
+        self._readers |= {at: each.readers for at, each in enumerate(self._streams) if each.readers}
+        if not self._readers:
             return
+        held = [readers.amounts_in(each) for some in self._readers.values() for each in some]
         gradients = [each.grad for each in parameters if each.grad is not None]
         found = sample(gradients[:: len(gradients) // PARAMETERS + 1])
-        self._last = (step, batch), held, found
+        last, self._last = self._last, (run := _Run((step, batch), held, self._filled(), found))
+        taken = sum(len(each.taken()) for each in self._streams)
+        self._first_taken = self._first_taken or taken
+        if last is None or last.of != run.of:
+            return
         is_exact = all(each.is_cpu and each.element_size() >= 4 for each in gradients)
-        limit = APART if is_exact else ROUGHLY_APART
-        if (
-            last
-            and last[0] == (step, batch)
-            and last[1] != held
-            and distance(last[2], found) > limit
-        ):
+        differs = distance(last.gradient, found) > (APART if is_exact else ROUGHLY_APART)
+        filled = last.filled | run.filled
+        has_stocked_up = not self._has_run_twice and taken < self._first_taken
+        if differs and (last.held != held or has_stocked_up or (filled and self._is_repeatable)):
             raise RefusalError(
                 "the same items of a stream gave another gradient when they were read again, and "
                 "what reads the stream keeps items between steps, so a fault would lose those; "
                 "pack or split items inside the loader that job.stream is given"
             )
+        self._has_run_twice, self._is_repeatable = True, not differs
+        self._cleared |= filled
+        self._last = run._replace(filled=set())
+
+    def _filled(self) -> set[_Variable]:
+        sizes = {
+            (at, depth, name): size
+            for at, stream in enumerate(self._streams)
+            for depth, reader in enumerate(stream.in_hand)
+            for name, size in reader.items()
+        }
+        self._empty.update(each for each, size in sizes.items() if not size)
+        return {each for each in self._empty - self._cleared if sizes.get(each)}

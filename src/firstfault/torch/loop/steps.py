@@ -54,6 +54,7 @@ class Ask(IntFlag):
 
     STOP = 1
     REFUSE = 2
+    SECOND_RUN = 4  # of each replica's next batch
 
 
 class WarmUp(NamedTuple):
@@ -98,7 +99,8 @@ class Loop:
         self._probes = Probes(trusts_small_tensors=runtime.topology.shards == 1)
         self.guards = Guards(self._state, self._probes, self._automatic, self._on_gradient)
         self._in_hand = own_state.InHand(self._state.own, is_on=point.holds_state)
-        self._leftovers, self._updates = Leftovers(self._state.own.streams), updates
+        self._leftovers = Leftovers(self._state.own.streams, has_twins=runtime.job.dp > 1)
+        self._is_to_run_twice, self._updates = False, updates
         self._same_items = SameItems(self._state.own, runtime.topology.shards)
         self.has_committed = False
         self.repeats: deque[Repeat] = deque()  # to run before the replica's own next batch
@@ -201,7 +203,7 @@ class Loop:
             point.numbers.at_top(self, state, point.course.loop, point.course.step)
             point.prepare_to_serve()
             self._repeat = self.repeats.popleft() if self.repeats else None
-            point.averager.expect(() if self._repeat else parameters)
+            point.averager.expect(() if self._repeat or self._is_to_run_twice else parameters)
 
     def _draw_as_before_the_restart(self) -> None:
         """Only if all can, since twins may be drawing alike on purpose."""
@@ -321,8 +323,13 @@ class Loop:
         else:
             self.objection = self.objection or self._in_hand.end(step.number)
             self._leftovers.check(step.number, self._batch, parameters)
+            is_only_rank = self._runtime.job.dp == self._runtime.topology.shards == 1
+            if self._is_to_run_twice or (is_only_rank and self._wants_a_second_run):
+                self._is_to_run_twice, step.dropped = False, True
+                self._put_back_inputs()
+                return state.rewind()
         offer = self._offer(step, parameters, b"" if repeat else own)
-        asks = Ask.STOP * point.is_to_stop
+        asks = Ask.STOP * point.is_to_stop | Ask.SECOND_RUN * self._wants_a_second_run
         self._is_torn = True
         answer = point.offer(offer, asks | Ask.REFUSE * bool(self.objection))
         if not isinstance(answer, effects.Decided):
@@ -334,6 +341,10 @@ class Loop:
         if self._automatic:
             self._automatic.note_schedules()
             self._automatic.note_reduced(ran_backward)
+
+    @property
+    def _wants_a_second_run(self) -> bool:
+        return self._leftovers.wants_a_second_run and not self.unrepeatable
 
     def _end_passes(self) -> bool:
         """Returns whether a backward pass has run."""
@@ -434,7 +445,8 @@ class Loop:
         means = {name: step.shared[name] for name in waited}
         self._checkpoints.note_shared(view, step.number, means)
         point.has_trained, point.metrics = True, {}
-        if decided.flags:
+        self._is_to_run_twice = bool(decided.flags & Ask.SECOND_RUN)
+        if decided.flags & (Ask.STOP | Ask.REFUSE):
             point.is_to_stop = False
         if decided.flags & Ask.REFUSE:
             self.ending = "refused"

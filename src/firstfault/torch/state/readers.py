@@ -7,7 +7,7 @@ being set back.
 import gc
 import inspect
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from itertools import cycle, islice
 from types import CellType, FrameType, FunctionType, GeneratorType
 
@@ -51,16 +51,24 @@ def keepers(frame: FrameType | None) -> Iterator[object]:
         frame = frame.f_back
 
 
-def amounts_in(keeper: object) -> dict[str, object]:
+def amounts_in(keeper: object) -> dict[str, int]:
     """Its whole numbers, and the sizes of what it holds."""
-    values = keeper.f_locals if type(keeper) is FrameType else getattr(keeper, "__dict__", {})
-    found: dict[str, object] = {}
-    for name, value in values.items():
+    numbers = {name: each for name, each in _values(keeper).items() if isinstance(each, int)}
+    return numbers | sizes_in(keeper)
+
+
+def sizes_in(keeper: object) -> dict[str, int]:
+    found = {}
+    for name, value in _values(keeper).items():
         if isinstance(value, torch.Tensor | numpy.ndarray):
             found[name] = value.numel() if isinstance(value, torch.Tensor) else value.size
-        elif isinstance(value, list | tuple | deque | dict | str | bytes | int):
-            found[name] = value if isinstance(value, int) else len(value)
+        elif isinstance(value, list | tuple | deque | dict | str | bytes):
+            found[name] = len(value)
     return found
+
+
+def _values(keeper: object) -> Mapping[str, object]:
+    return keeper.f_locals if type(keeper) is FrameType else getattr(keeper, "__dict__", {})
 
 
 def read_by_a_cycle(sources: Sequence[object]) -> object | None:

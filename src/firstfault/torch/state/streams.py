@@ -64,6 +64,7 @@ class Stream:
         self._settings: dict[str, Any] | None = None  # of its source, from the top until a read
         self._is_steered = False  # a block has changed those before it read
         self.readers: list[object] = []  # of this attempt, that may keep a part of an item
+        self.in_hand: list[dict[str, int]] = []  # the sizes of what each held at its first read
         self.given = 0  # of its own items, even if again
         self.is_open = False  # the script is in a block, before `reduce()`
         self.was_read_outside = self.has_run_out = False
@@ -78,6 +79,7 @@ class Stream:
         self.was_read_outside |= not self.is_open
         if self.is_open and not self._taken:
             self.readers = list(readers.keepers(sys._getframe().f_back))
+            self.in_hand = [*map(readers.sizes_in, self.readers)]
         if self._pass and self._settings is not None:
             self._is_steered |= self._settings != self._pass.ordering.settings()
             self._settings = None
@@ -103,7 +105,7 @@ class Stream:
     def open(self) -> None:
         """Its seeds follow from the script's own, as that first reads it or passes it by."""
         self._is_unseeded = not self._seeds
-        self.is_open, self.readers = True, []
+        self.is_open, self.readers, self.in_hand = True, [], []
         self._seeds = self._seeds or draws.seeds_now(self._number)
         self._settings = self._pass.ordering.settings() if self._pass else None
 
