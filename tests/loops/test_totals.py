@@ -10,6 +10,7 @@ pytest.importorskip("torch")
 from firstfault.torch.loop.course import Course
 from firstfault.torch.loop.totals import ResumedStep, Totals
 from firstfault.torch.refusal import RefusalError
+from firstfault.torch.state import digests
 
 
 @pytest.mark.parametrize("at", [25, 40])
@@ -19,11 +20,11 @@ from firstfault.torch.refusal import RefusalError
         (lambda step: step + 20, True),
         (lambda step: 20 + step, True),
         (lambda step: min(step + 20, 99), True),
-        pytest.param(
-            lambda step: min(step + 20, 42),
-            True,
-            marks=pytest.mark.xfail(strict=True, reason="it looks just like a raised total"),
-        ),
+        (lambda step: min(step + 20, 42), True),
+        (lambda step: min(42, step + 20), True),
+        (lambda step: min(45, step + 20), True),
+        (lambda step: min(step + 30, 42), False),
+        (lambda step: max(step + 20, 99), False),
         (lambda step: (step + 20, 45)[1], False),
         (lambda step: step + 30, False),
         (lambda step: 45 if step < 40 else 60, False),
@@ -71,11 +72,24 @@ def test_totals_that_fall_short_in_another_way_do_not_end_the_job_early():
 
 def test_a_plain_total_stands_though_its_number_might_have_been_added_up():
     (totals := Totals()).first(THIRD, 20, 50, is_rerun=False)
-    assert totals.later(Course(step=60), 70) == 70
+    assert (totals.later(Course(step=60), totals.between_loops(60) + 10), totals.doubt) == (70, "")
+    assert (totals.later(Course(step=60), 70, ("cool-down", 70)), totals.doubt) == (70, "")
+    totals.note_caller((lambda: 70).__code__)
+    assert (totals.later(Course(step=60), 70), totals.doubt) == (70, "")
     assert Totals().first(Course(step=15, total=30, earlier_total=10), 20, 15, is_rerun=True) == 20
 
 
-@pytest.mark.xfail(strict=True, reason="it looks just like a plain total")
-def test_a_long_phase_that_is_added_up_gets_what_the_skipped_ones_had_added():
+@pytest.mark.parametrize("item", [90, ("long", 90), {"loader": range(90)}, None])
+def test_a_long_phase_that_is_added_up_gets_what_the_skipped_ones_had_added(item):
     (totals := Totals()).first(THIRD, 20, 50, is_rerun=False)
-    assert totals.later(Course(step=60), 20 + 90) == 150
+    assert totals.later(Course(step=60), 20 + 90, item) == 150
+    assert bool(totals.doubt) == (item is None)
+
+
+def test_so_does_one_as_long_as_the_last_after_a_shorter_first():
+    (totals := Totals()).first(Course(step=20, total=31, earlier_total=15), 16, 20, is_rerun=False)
+    assert (totals.later(Course(step=31), 32), totals.doubt) == (47, "")
+
+
+def test_a_step_that_the_script_tracks_has_the_digest_of_its_copy():
+    assert digests.of_tree([ResumedStep(25), ResumedStep(25) + 1]) == digests.of_tree([25, 26])

@@ -91,6 +91,32 @@ def test_a_rerun_that_trains_nothing_claims_nothing_and_says_what_it_does_not_wr
     assert "model is not written" in job(text, 1, hosts=1).output
 
 
+@pytest.mark.parametrize(
+    ("text", "wanted"),
+    [
+        ("str(job.step)", "0"),
+        pytest.param(
+            "sys.argv[1]",
+            "2",
+            marks=pytest.mark.xfail(strict=True, reason="it makes the same calls as the first"),
+        ),
+    ],
+)
+def test_a_rerun_writes_its_settings_before_the_loop_but_no_first_state(
+    job, tmp_path, text, wanted
+):
+    script = f"""
+        job.track(model, optimizer)
+        text = {text}
+        job.write("first", lambda file: file.write(text.encode()))
+        for step in job.steps(2):
+            with step:
+                train(step)
+    """
+    assert [job(script, setting, hosts=1).status for setting in (0, 2)] == [0, 0]
+    assert (tmp_path / "first").read_text() == wanted
+
+
 def test_a_rerun_with_another_batch_size_or_fewer_groups_is_refused(job):
     text = """
         groups = [{"params": each} for each in model.parameters()][: int(sys.argv[2])]
@@ -166,7 +192,6 @@ BREAKS = """
 """
 
 
-@pytest.mark.xfail(strict=True, reason="the ledger does not know how a checkpoint's loop ended")
 def test_a_restart_after_a_break_loads_the_checkpoint_that_its_plan_names(job):
     done = job(BREAKS, hosts=1)
     assert ("of step 12" in done.told("Plan")[0]) == ("/step-12" in done.output)

@@ -428,3 +428,15 @@ def test_phases_that_are_counted_from_outside_are_refused(wrap):
     wrapped = wrap(phases)
     with pytest.raises(RefusalError, match=rf"write job.phases\({type(wrapped).__name__}"):
         check_not_counted(phases)
+
+
+def test_a_division_of_64_bit_gradients_is_not_taken_for_clipping():
+    generator, changes = torch.Generator().manual_seed(0), []
+    parameter = torch.zeros(64, dtype=torch.double, requires_grad=True)
+    for _ in range(500):
+        (probes := Probes(trusts_small_tensors=True)).choose([parameter])
+        parameter.grad = 1 + torch.rand(64, dtype=torch.double, generator=generator)
+        probes.note(parameter)
+        parameter.grad /= 3
+        changes.append(probes.change())
+    assert not shows_clipping(sorted(changes, key=lambda each: each.factors[0]))

@@ -44,6 +44,27 @@ def test_batches_that_happen_to_be_equal_after_a_join_refuse_nothing(job):
     assert done.status == 0 and len(done.told("Plan")) == 1
 
 
+@pytest.mark.parametrize("first", ["", "job.track(model, optimizer)"])
+def test_a_script_that_exits_on_purpose_before_its_loop_is_not_refused(job, first):
+    done = job(f"{first}\nsys.exit(0)")
+    assert done.status == 0 and not done.told("Plan")
+
+
+def test_an_average_of_the_weights_that_is_not_tracked_is_refused(job):
+    done = job("""
+        model = torch.nn.Linear(8, 8)
+        average = torch.optim.swa_utils.AveragedModel(model)
+        job.track(model, torch.optim.SGD(model.parameters(), 0.1))
+        for step in job.steps(9):
+            with step:
+                torch.manual_seed(step.batch)
+                model(torch.randn(8)).sum().backward()
+            if step.committed:
+                average.update_parameters(model)
+    """)
+    assert_refused(done, "running average of the weights")
+
+
 def test_a_script_that_joins_and_keeps_its_own_loop_is_refused(job):
     text = """
         for _ in range(3):

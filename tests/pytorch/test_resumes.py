@@ -49,7 +49,7 @@ def test_a_replacement_that_has_no_losses_to_average_does_not_end_the_job(job, d
 def test_nor_does_a_restart_from_an_epochs_end(job):
     done = job(MEAN_LOSS, "all", hosts=1)
     assert (done.status, [note["step"] for note in done.notes]) == (0, [6, 12])
-    assert "step-10" in done.output
+    assert "step-10" in done.output and "of step 10" in done.told("Plan")[-1]
 
 
 UPDATES = f"""{RESTARTS}
@@ -84,7 +84,7 @@ def test_a_restart_must_make_the_same_update_of_the_same_mean(job, lost, status,
     assert done.status == status and said in done.output
 
 
-@pytest.mark.xfail(strict=True, reason="nothing that is tracked depends on it")
+@pytest.mark.xfail(strict=True, reason="it looks just like a running mean for the log")
 def test_an_average_that_is_not_tracked_is_kept_or_refused(job):
     done = job(UPDATES, "nothing", flags=["--no-sit-out"])
     assert done.status == 1 or done.notes[0]["average"] == pytest.approx(1 - 0.9**14)
@@ -101,6 +101,62 @@ def test_a_rerun_whose_data_is_divided_among_more_replicas_is_refused(job):
     assert job(text, hosts=1).status == 0
     done = job(text, hosts=2)
     assert done.status == 1 and "places of 1 replicas" in done.output
+
+
+BARE = """
+    class Rows(firstfault.torch.Counts):
+        def __next__(self):
+            self.at += 1
+            return job.replica + self.at * eval(sys.argv[2])
+
+    rows = Rows(at=0) if sys.argv[1] == "source" else firstfault.torch.Counts(at=0)
+    job.track(model, optimizer, own=[rows])
+    for step in job.steps(job.step + 2):
+        with step:
+            row = Rows.__next__(rows)
+            model(torch.ones(2) * (step.batch if sys.argv[1] == "tally" else row)).sum().backward()
+"""
+
+
+@pytest.mark.parametrize(
+    ("holder", "stride", "status"),
+    [
+        ("source", "int(os.getenv('WORLD_SIZE'))", 1),
+        ("count", "job.replicas", 1),
+        ("source", "99 * bool(os.environ.copy())", 0),
+        ("tally", "int(os.environ['WORLD_SIZE'])", 0),
+    ],
+)
+def test_so_is_one_whose_own_source_may_be_divided_by_their_number(job, holder, stride, status):
+    assert job(BARE, holder, stride, hosts=1).status == 0
+    done = job(BARE, holder, stride, hosts=2)
+    assert (done.status, "places of 1 replicas" in done.output) == (status, bool(status))
+
+
+ADDED_UP = """
+    job.track(model, optimizer)
+    total = 0
+    for name in job.phases(["a", "bbbbbb", "c" * 9]):
+        total += len(name)
+        for step in job.steps(total):
+            with step:
+                if (step.number, job.replica) == (3, job.replicas - 1):
+                    await_checkpoint(2), die_once()
+                train(step)
+    note(ended=True)
+"""
+
+
+def test_a_replacement_takes_its_twins_total_where_its_own_was_added_up(job):
+    done = job(ADDED_UP)
+    assert (done.status, len(done.told("Plan"))) == (0, 1)
+    assert [note["step"] for note in done.notes if "ended" in note] == [16, 16]
+
+
+def test_with_no_twin_a_total_that_nothing_explains_is_refused_before_its_first_update(job):
+    done = job(ADDED_UP, hosts=1)
+    assert (done.status, done.notes[-1]["step"]) == (1, 6)
+    assert "skipped phases add to" in done.output
 
 
 def test_a_lead_that_has_sat_out_does_not_lead(job):

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from firstfault.job.view import Checkpoint, View
+from firstfault.job.view import Checkpoint, PassedOver, View
 from firstfault.rank.disk import Disk
 from firstfault.rank.folder import Fenced, Folder, UnseenFolderError
 from firstfault.rank.lineages import Shape, Unusable
@@ -80,6 +80,18 @@ def test_a_restart_goes_back_past_checkpoints_at_a_break_and_a_rerun_does_not(
     assert again.origin == wanted and (not saved or again.read() == b"1 10")
     assert again.ranks[0].correction(again.view) == Checkpoint(1, 10 * len(saved))
     assert Lineage(tmp_path, 2).origin == last
+
+
+def test_a_plan_may_name_the_step_before_what_its_lineage_has_passed_over(tmp_path):
+    job = Lineage(tmp_path, 1).save(10, 12)
+    assert job.ranks[0].passed_over(job.view, 12) is None
+    job = Lineage(tmp_path, 1, **restart(1, restore=Checkpoint(0, 12))).claim()
+    assert job.ranks[0].pass_over(job.view, job.origin, is_first=False)
+    assert job.ranks[0].passed_over(job.view, 12) == PassedOver(Checkpoint(1, 12), 10)
+    for epoch in (2, 3):
+        job = Lineage(tmp_path, 1, **restart(epoch, restore=Checkpoint(1, 10)))
+        assert job.read() == b"1 10"
+        job.save(11, 12).prune(Checkpoint(1, 10), keep=1)
 
 
 @pytest.mark.parametrize("known", [None, Checkpoint(0, 10)])

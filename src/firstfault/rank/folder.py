@@ -6,6 +6,7 @@ Within a job the ledger decides, and the folder only stores:
    what the job began from. Only after a reboot may it load a later one, of which the ledger is then
    told. Every writer that signed that one must have ended before the plan. And a checkpoint at a
    `break` lacks what the script had set for the lines after it, so it stands for the one before.
+   Its writers tell the ledger which that is.
 2. A job deletes only its own checkpoints, and only those before the one that the ledger holds.
    No plan goes back past that one, so a rank with any view, however old, may prune by it.
 
@@ -29,7 +30,7 @@ from typing import BinaryIO, NamedTuple
 import msgspec
 import xxhash
 
-from firstfault.job.view import Checkpoint, View
+from firstfault.job.view import Checkpoint, PassedOver, View
 from firstfault.rank.directory import highest_view
 from firstfault.rank.disk import Disk, Stream, Unreadable, lacks_room, numbered
 from firstfault.rank.fence import outdated
@@ -219,6 +220,14 @@ class Folder:
         self._disk.put(f"{folder_of(origin)}/{BY_BREAK}", b"")
         return True
 
+    def passed_over(self, view: View, step: int) -> PassedOver | None:
+        """What to tell a ledger, if a restart would not begin at that step of this lineage."""
+        found = self._look()
+        if (own := found.begun_in(view.lineage, view)) is None:
+            return None
+        instead = loaded.step if (loaded := _loaded_for(found, own, step)) else 0
+        return PassedOver(Checkpoint(view.lineage, step), instead) if instead < step else None
+
     def save_late(self, view: View, replica: int, step: int, data: bytes) -> None:
         if own := self._look().begun_in(view.lineage, view):
             path = f"{folder_of(Checkpoint(own.number, step))}/late-{replica}-{self._shard}"
@@ -278,7 +287,10 @@ class Folder:
         recorded = named = _of_this_job(view.recorded, view)
         if named and (lineage := found.begun_in(named.lineage, view)):
             saved = Checkpoint(lineage.number, named.step)
-            if (earlier := found.before_any_break(saved)) != saved:
+            earlier = found.before_any_break(saved)
+            if named.step < _first_step(lineage):  # it has passed over what it began from
+                earlier = _loaded_for(found, lineage, named.step)
+            if earlier != saved:
                 owner = found.by_number.get(earlier.lineage) if earlier else None
                 is_ours = earlier and owner and owner.job == lineage.job
                 recorded = (
@@ -379,13 +391,7 @@ class Folder:
             return found.before_any_break(later)
         if planned := _of_this_job(view.restore, view):
             if lineage := found.begun_in(planned.lineage, view):
-                own = Checkpoint(lineage.number, planned.step)
-                is_its_start = planned.step == _first_step(lineage) and not found.is_complete(own)
-                chosen = lineage.origin if is_its_start else own
-                ours = {each.number for each in found.of_job(view)}
-                return (
-                    found.before_any_break(chosen) if chosen and chosen.lineage in ours else chosen
-                )
+                return _loaded_for(found, lineage, planned.step)
             raise self._unseen()
         # Others may claim, save and prune between two listings, so ask until nothing has moved.
         before, now = None, (found.by_number, _start_of_job(found, view))
@@ -427,6 +433,17 @@ class Folder:
             f"this host does not see the job's files in the checkpoint folder {self.root}; "
             "check that the shared storage is mounted here"
         )
+
+
+def _loaded_for(found: Lineages, lineage: Lineage, step: int) -> Checkpoint | None:
+    """By a restart whose plan names that step of that lineage."""
+    own = Checkpoint(lineage.number, step)
+    is_its_start = step <= _first_step(lineage) and not found.is_complete(own)
+    chosen = lineage.origin if is_its_start else own
+    owner = found.by_number.get(chosen.lineage) if chosen else None
+    return (
+        found.before_any_break(chosen) if chosen and owner and owner.job == lineage.job else chosen
+    )
 
 
 def _first_step(lineage: Lineage) -> int:

@@ -20,6 +20,7 @@ docs/pytorch.md is the manual. In reading order:
     skeleton       how state is taken apart; checkpoints name this module
 """
 
+from firstfault.torch.checks import division
 from firstfault.torch.loop.step import Interrupted, Step
 from firstfault.torch.refusal import RefusalError
 from firstfault.torch.state.counts import Counts
@@ -27,3 +28,5 @@ from firstfault.torch.state.streams import Stream
 from firstfault.torch.training import Training, join
 
 __all__ = ["Counts", "Interrupted", "RefusalError", "Step", "Stream", "Training", "join"]
+
+division.watch()  # a script may read WORLD_SIZE before it joins

@@ -3,6 +3,7 @@
 import atexit
 import math
 import os
+import sys
 from collections.abc import Callable, Iterable, Iterator, Sized
 from contextlib import AbstractContextManager, suppress
 from functools import partial
@@ -19,6 +20,7 @@ from firstfault.job.spec import Job
 from firstfault.rank.rehearsal import CHECKPOINT_STEPS, Scratch
 from firstfault.rank.watch.publisher import publisher
 from firstfault.torch.checkpoints.saving import Checkpoints
+from firstfault.torch.checks import division
 from firstfault.torch.loop.commit import CommitPoint
 from firstfault.torch.loop.interlude import Interlude, start_up_s
 from firstfault.torch.loop.lead import Lead
@@ -118,12 +120,14 @@ class Training:
     def replicas(self) -> int:
         if start := self._passage.start:
             start.knows_replicas = True
+        elif self._passage.loop and self._passage.loop.is_reading:
+            division.note()
         return self._runtime.job.dp
 
     @property
     def step(self) -> int:
         """Steps applied."""
-        return (self._passage.loop or self._passage.start or self._point.course).step
+        return self._passage.step
 
     @property
     def batches(self) -> int:
@@ -159,10 +163,12 @@ class Training:
 
     def steps(self, total: int, manual: bool = False) -> Steps:
         """Attempts, until `total` steps are applied or the loop is stopped."""
+        self._passage.totals.note_caller(sys._getframe(1).f_code)
         return Steps(partial(self._passage.steps, _whole(total), manual))
 
     def begin(self, total: int) -> Step | None:
         """The next attempt of a manual loop, or None once that has ended."""
+        self._passage.totals.note_caller(sys._getframe(1).f_code)
         return self._passage.begin(_whole(total))
 
     def reduce(self, step: Step, buffers: Iterable[torch.Tensor] = ()) -> bool:

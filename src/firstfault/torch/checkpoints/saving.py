@@ -168,8 +168,10 @@ class Checkpoints:
     def pass_over_origin(self, is_first: bool) -> bool:
         """Whether another restart would now begin before what this one has loaded."""
         with self.on_storage(), suppress(OSError, Unusable):
-            if self._origin:
-                return self._folder.pass_over(self._runtime.driver.view, self._origin, is_first)
+            view = self._runtime.driver.view
+            if self._origin and self._folder.pass_over(view, self._origin, is_first):
+                self._tell_of(view, self._origin.step)
+                return True
         return False
 
     def shared_after_origin(self, replicas: int) -> dict[str, float] | None:
@@ -324,7 +326,12 @@ class Checkpoints:
 
     def _look_for_complete(self, view: View) -> None:
         if complete := self._folder.latest_complete(view):
-            self._runtime.tell(self._runtime.driver.found, complete)
+            self._tell_of(view, complete.step)
+
+    def _tell_of(self, view: View, step: int) -> None:
+        if passed_over := self._folder.passed_over(view, step):
+            self._runtime.position.publish(passed_over=passed_over)
+        self._runtime.tell(self._runtime.driver.found, Checkpoint(view.lineage, step))
 
     def _leads(self) -> bool:
         """One of the writers claims and prunes."""

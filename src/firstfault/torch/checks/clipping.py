@@ -28,6 +28,7 @@ ROUNDINGS = 4  # that may separate a scaled element from its exact value
 CLEARLY = 2  # times the error of a factor
 FEWEST_TO_SHOW_SHRINKING = 8  # a linear change that mixes so many elements enlarges some
 SHRUNK_APART = 0.05
+FIT_ERROR = ELEMENTS * torch.finfo(torch.double).eps  # of the sums that find a factor
 
 
 class Change(Struct, frozen=True, array_like=True):
@@ -175,7 +176,8 @@ def _factor(
     rest, size = (after - factor * before).norm().item(), after.norm().item()
     if not rest <= ROUNDINGS * epsilon * size:
         return None
-    return factor, ROUNDINGS * max(epsilon, rest / size if size else 0.0) / _spread(before)
+    error = ROUNDINGS * max(epsilon, rest / size if size else 0.0) / _spread(before)
+    return factor, error + FIT_ERROR
 
 
 def _spread(values: torch.Tensor) -> float:

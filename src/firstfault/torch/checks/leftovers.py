@@ -28,6 +28,7 @@ class _Run(NamedTuple):
     of: tuple[int, int]  # a step, and a batch
     held: list[dict[str, int]]  # at its end
     filled: set[_Variable]  # as it came to a stream, though they had been empty there before
+    taken: int  # items
     gradient: np.ndarray
 
 
@@ -57,15 +58,15 @@ class Leftovers:
         held = [readers.amounts_in(each) for some in self._readers.values() for each in some]
         gradients = [each.grad for each in parameters if each.grad is not None]
         found = sample(gradients[:: len(gradients) // PARAMETERS + 1])
-        last, self._last = self._last, (run := _Run((step, batch), held, self._filled(), found))
         taken = sum(len(each.taken()) for each in self._streams)
-        self._first_taken = self._first_taken or taken
+        run = _Run((step, batch), held, self._filled(), taken, found)
+        last, self._last, self._first_taken = self._last, run, self._first_taken or taken
         if last is None or last.of != run.of:
             return
         is_exact = all(each.is_cpu and each.element_size() >= 4 for each in gradients)
         differs = distance(last.gradient, found) > (APART if is_exact else ROUGHLY_APART)
         filled = last.filled | run.filled
-        has_stocked_up = not self._has_run_twice and taken < self._first_taken
+        has_stocked_up = not self._has_run_twice and min(last.taken, taken) < self._first_taken
         if differs and (last.held != held or has_stocked_up or (filled and self._is_repeatable)):
             raise RefusalError(
                 "the same items of a stream gave another gradient when they were read again, and "

@@ -34,6 +34,8 @@ class Course(Struct):
     own: dict[int, tuple[bytes, bytes]] = {}
     own_loop: dict[int, int] = {}  # the loop of that batch
     replicas: int = 0  # of the job; 0 if that was not recorded
+    asks_for_size: bool = False  # this rank's script has read WORLD_SIZE, or `replicas` in a block
+    asks_for_batch: bool | None = None  # likewise, `step.batch`. None is unknown
     shared: dict[str, float] = {}  # in a checkpoint, what its writer had yet to share
     is_to_stop: bool = False  # likewise, it had called `job.stop`
     shared_in: dict[str, int] = {}  # the latest step that had each metric
@@ -44,6 +46,8 @@ class Course(Struct):
     item: int | None = None  # that phase's, if it is a number
     knows_item: bool = True  # formats before 4 did not record it
     total: int = 0
+    is_total_inferred: bool = False  # by this process, until a step shows a twin's
+    total_in_doubt: str = ""  # why it cannot do without that
     counted_from: int | None = None  # the step at which the script gave that total
     earlier_total: int | None = None  # of the loop before
     ending: Ending | None = None
@@ -113,7 +117,7 @@ class Course(Struct):
             self.earlier_total, self.save_at = self.total, self.step + 1 if self.loop else 0
         if not is_again or position.total != self.total:
             self.counted_from = self.step
-        self.knows_item, self.is_closed = True, False
+        self.knows_item, self.is_closed, self.total_in_doubt = True, False, ""
         if self.ending not in (None, "total", "stop"):
             self.shared_last = {}  # they might end this loop too
         self.loop += not is_again

@@ -101,7 +101,7 @@ class Passage:
         self._samplers_before: tuple[Key, ...] = ()  # that a rerun's loop had read
         self._given_phases: Callable[[], object]
         self._idle: guards.IdleOptimizers
-        self._totals = Totals()
+        self.totals = Totals()
         self._latecomers = Latecomers(runtime, checkpoints, point.checkpoint_steps)
         self._updates = Updates(checkpoints.note_update, runtime.say, checkpoints.speaks)
 
@@ -212,6 +212,11 @@ class Passage:
             course.samplers = *course.samplers[-MAX_SAMPLERS:], key
 
     @property
+    def step(self) -> int:
+        where = self.loop or self.start
+        return where.step if where else self.totals.between_loops(self._point.course.step)
+
+    @property
     def why_not_in_step(self) -> str:
         """If no other process is, either."""
         if self.is_cut_short:
@@ -280,10 +285,10 @@ class Passage:
                 self._idle.check(self._point.state)
             point, start, self._asked = self._point, self.start, total
             if start and start.is_again(self._phase):
-                total = self._totals.first(point.course, total, start.step, start.is_rerun)
+                total = self.totals.first(point.course, total, start.step, start.is_rerun)
                 start.check_total(total)
             else:
-                total = self._totals.later(point.course, total)
+                total = self.totals.later(point.course, total, self._item)
             item = self._item if self._phase and type(self._item) is int else None
             changes = bool(self._phase) and self._at_phase != self._digest()
             self._latest = position = Position(
@@ -300,6 +305,8 @@ class Passage:
             if start:
                 return self._open_first(start, position, manual)
             point.course.enter(position)
+            point.course.is_total_inferred = self.totals.are_inferred
+            point.course.total_in_doubt = self.totals.doubt
             point.show()
             return self._open(manual)
 
@@ -501,7 +508,7 @@ class Passage:
             if is_well and self.is_tracking:
                 self._follow_out(start)
             return
-        has_nothing = is_well and not start.has_checkpoint
+        has_nothing = is_well and not (start.has_checkpoint or self._exits.is_exiting_well)
         self._no_loop.check_at_exit(has_nothing)
         if is_well:
             start.check_nothing_is_left()

@@ -23,6 +23,7 @@ from firstfault.rank.disk import Stream
 from firstfault.rank.driver import effects
 from firstfault.torch import skeleton
 from firstfault.torch.checkpoints.saving import UPDATE, Checkpoints
+from firstfault.torch.checks import division
 from firstfault.torch.checks.resume import NextStep, Resume
 from firstfault.torch.checks.updates import Update, Updates
 from firstfault.torch.loop.commit import CommitPoint
@@ -31,6 +32,7 @@ from firstfault.torch.loop.steps import WarmUp
 from firstfault.torch.loop.totals import ResumedStep
 from firstfault.torch.refusal import RefusalError
 from firstfault.torch.state import dataloaders, snapshot
+from firstfault.torch.state.own import is_a_source
 from firstfault.torch.state.tracked import read_course
 from firstfault.torch.transport import lending
 from firstfault.torch.transport.groups import Needs
@@ -322,10 +324,14 @@ class Start:
             self.knows_replicas or not parts.isdisjoint({now, now * self._runtime.topology.shards})
         )
         fits = may_fit and all(each.is_divided_as_before() for each in own.streams)
-        if not fits or self.knows_replicas:
+        holds_the_place = any(map(is_a_source, own.bare)) or (
+            not own.streams and course.asks_for_batch is False
+        )
+        may_divide = holds_the_place and (course.asks_for_size or division.was_asked_for())
+        if not fits or self.knows_replicas or may_divide:
             raise RefusalError(
                 f"the checkpoint holds the places of {before} replicas in their own= data, and "
-                f"this job has {now}, so data that is divided by job.replicas would be repeated "
+                f"this job has {now}, so data that is divided by their number would be repeated "
                 f"and skipped; run with {before} replicas, or read data by step.batch"
             )
 

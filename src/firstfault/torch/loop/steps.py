@@ -26,7 +26,8 @@ from firstfault.job.view import Checkpoint
 from firstfault.rank.driver import effects
 from firstfault.torch import skeleton
 from firstfault.torch.checkpoints.saving import Checkpoints, Late
-from firstfault.torch.checks import own_state
+from firstfault.torch.checks import division, own_state
+from firstfault.torch.checks.averages import UntrackedAverages
 from firstfault.torch.checks.clipping import Probes
 from firstfault.torch.checks.guards import Guards
 from firstfault.torch.checks.leftovers import Leftovers
@@ -102,6 +103,7 @@ class Loop:
         self._leftovers = Leftovers(self._state.own.streams, has_twins=runtime.job.dp > 1)
         self._is_to_run_twice, self._updates = False, updates
         self._same_items = SameItems(self._state.own, runtime.topology.shards)
+        self._averages = UntrackedAverages(self._state)
         self.has_committed = False
         self.repeats: deque[Repeat] = deque()  # to run before the replica's own next batch
         self._step: Step | None = None  # the latest attempt
@@ -179,6 +181,7 @@ class Loop:
             late = Late(point.metrics, is_to_stop=point.is_to_stop)
             self._checkpoints.note_waiting(self._driver.view, number, late)
         self._state.reshard()
+        self._averages.at_top(number)
         for order in self._runtime.take_orders(effects.Save):
             self.save(order.step, is_last=False)
 
@@ -250,6 +253,11 @@ class Loop:
     def shared(self) -> dict[str, float]:
         """In the latest attempt."""
         return self._metrics
+
+    @property
+    def is_reading(self) -> bool:
+        """The script is where it reads its data."""
+        return self._is_open
 
     def inputs(self) -> Inputs:
         """Of the attempt whose passes have ended, or at a top, of the one about to begin."""
@@ -374,6 +382,7 @@ class Loop:
         if is_early:  # what a first step adds must be plain too
             state.check_plain()
         place = replace(self.place, waited=tuple(point.metrics), is_left_out=bool(self._repeat))
+        place = replace(place, total=0 if point.course.is_total_inferred else point.course.total)
         if self._runtime.job.dp > 1 and step.number < self._first_step + FIRST_CHECKS:
             place = replace(place, items=self._same_items.digest(step.batch_was_asked_for))
         saved = self._first_step, point.course.save_at
@@ -418,6 +427,13 @@ class Loop:
         left_out = [replica for replica, report in reports.items() if report.place.is_left_out]
         places = {replica: each.place for replica, each in reports.items() if each.place.counts}
         self._same_items.compare([p.items for p in places.values()], not point.numbers.unverified)
+        course.asks_for_size |= division.was_asked_for()
+        course.asks_for_batch = course.asks_for_batch or step.batch_was_asked_for
+        if totals := {report.place.total for report in average.reports} - {0}:
+            course.total = min(totals) if course.is_total_inferred else course.total
+            course.is_total_inferred, course.total_in_doubt = False, ""
+        elif course.total_in_doubt:
+            raise RefusalError(course.total_in_doubt)
         used = course.use(decided.members, decided.joined, left_out)
 
         def leave_out() -> None:

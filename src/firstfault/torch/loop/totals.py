@@ -1,7 +1,8 @@
 """The total that a new process's loop is to have, where its script works out another.
 
 A script that adds up its totals, as by `total += 20`, falls short by those of the phases that it
-has skipped. That is added to each later total that the job has already reached.
+has skipped. A later total may be added up too, or be a plain one. It is taken for whichever the
+script is seen to name: the total itself, or what it adds. Failing that, only a twin can tell.
 
 A rerun must tell `job.steps(job.step + 20)` from a script that asks for more steps on purpose.
 Both give a higher total than the checkpoint holds. Only the first adds its loop's old length to
@@ -10,13 +11,19 @@ is added to a copy cannot be seen, so a total that fits both readings is then re
 """
 
 import math
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Iterator, Mapping, Sized
+from contextlib import suppress
+from itertools import islice
 from numbers import Real
 from operator import index
+from types import CodeType
 from typing import Any
 
 from firstfault.torch.loop.course import Course
 from firstfault.torch.refusal import RefusalError
+
+MAX_LIMITS = MAX_PARTS = 64
 
 
 def _copying(plain: Callable[..., Any]) -> Any:
@@ -36,6 +43,15 @@ class Counted(int):
         self.of.is_copied = True
         return index(self) + other
 
+    def __gt__(self, other: Any) -> Any:
+        """As `min` asks, of whichever side this is on."""
+        self.of.compared.append((index(self), other))
+        return index(self) > other
+
+    def __lt__(self, other: Any) -> Any:
+        self.of.compared.append((index(self), other))
+        return index(self) < other
+
     def __sub__(self, other: Any) -> Any:
         return self + -other
 
@@ -48,6 +64,7 @@ class ResumedStep(int):
 
     def __init__(self, _: int) -> None:
         self._remaining: list[float] = []  # as in `total - job.step`, which may be added back
+        self.compared: deque[tuple[int, object]] = deque(maxlen=MAX_LIMITS)  # sums, with limits
         self.is_copied = False
 
     __int__, __float__ = _copying(int.__int__), _copying(int.__float__)
@@ -75,6 +92,9 @@ class ResumedStep(int):
             return False
         if isinstance(total, Counted):
             return total == step + length
+        limits = (limit for asked, limit in self.compared if asked == step + length >= total)
+        if any(isinstance(each, Real) and each == total for each in limits):
+            return True
         if self.is_copied and total == step + length:
             raise RefusalError(
                 f"this rerun resumes a loop of {length} steps at step {step}, and asks for "
@@ -88,16 +108,30 @@ class ResumedStep(int):
 class Totals:
     def __init__(self) -> None:
         self._skipped = 0
+        self._asked = self._added = 0  # the latest total that was added up, and its last part
         self._unexplained: tuple[int, int] | None = None  # the script's total, and the job's
+        self._constants: tuple[object, ...] = ()
+        self.doubt = ""  # about the latest total
+
+    @property
+    def are_inferred(self) -> bool:
+        return bool(self._skipped or self._unexplained)
+
+    def note_caller(self, code: CodeType) -> None:
+        self._constants = code.co_consts
+
+    def between_loops(self, step: int) -> int:
+        """For `job.step`."""
+        return ResumedStep(step) if self._skipped else step
 
     def first(self, course: Course, total: int, step: int, is_rerun: bool) -> int:
         """Of the loop that the job is in. `step` is what `job.step` has given."""
         has_skipped = bool(course.earlier_total) and total < course.total
         is_added_up = has_skipped and total == course.total - (course.earlier_total or 0)
         if is_added_up and is_rerun and total <= course.step:
-            raise _falls_short(total, course.total)
+            raise RefusalError(_falls_short(total, course.total))
         if is_added_up and not is_rerun:
-            self._skipped = course.total - total
+            self._skipped, self._asked, self._added = course.total - total, total, total
         elif is_added_up or (has_skipped and not is_rerun):
             self._unexplained = total, course.total
         if not is_rerun:
@@ -107,14 +141,39 @@ class Totals:
             return course.total if step.has_counted(length, total) else index(total)
         return index(total)
 
-    def later(self, course: Course, total: int) -> int:
+    def later(self, course: Course, total: int, item: object = None) -> int:
+        is_counted, total, self.doubt = isinstance(total, Counted), index(total), ""
         if self._unexplained and total <= course.step:
-            raise _falls_short(*self._unexplained)
-        return index(total) + self._skipped * (total <= course.step)
+            raise RefusalError(_falls_short(*self._unexplained))
+        if is_counted or not self._skipped:
+            return total
+        added = total - self._asked
+        if total > course.step:
+            constants = {each for each in self._constants if type(each) is int}
+            sources = {self._added}, set(_numbers_in(item)), constants
+            named = next(filter(None, (each & {total, added} for each in sources)), set())
+            if named == {total}:
+                return total
+            if named != {added}:
+                self.doubt = _falls_short(self._asked, self._asked + self._skipped)
+        self._asked, self._added = total, added
+        return total + self._skipped
 
 
-def _falls_short(total: int, wanted: int) -> RefusalError:
-    return RefusalError(
+def _numbers_in(item: object, depth: int = 3) -> Iterator[int]:
+    """Such as a phase's steps, or the length of its loader."""
+    if isinstance(item, int):
+        yield item
+    elif isinstance(item, Sized) and not isinstance(item, str):
+        with suppress(TypeError, NotImplementedError):  # a loader of an endless data set
+            yield len(item)
+    parts = item if isinstance(item, tuple | list | dict) else getattr(item, "__dict__", ())
+    for part in islice(parts.values() if isinstance(parts, Mapping) else parts, MAX_PARTS):
+        yield from _numbers_in(part, depth - 1) if depth > 1 else ()
+
+
+def _falls_short(total: int, wanted: int) -> str:
+    return (
         f"a new process has asked for job.steps({total}) where the job had asked for {wanted}, as "
         "if its totals came from a variable that the skipped phases add to; work each total out "
         "from its phase's item, as in job.steps(20 * epoch)"

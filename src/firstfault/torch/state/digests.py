@@ -1,6 +1,7 @@
 """Equal states have equal digests, in any process and whatever their keys' order."""
 
 from collections.abc import Mapping, Sequence
+from operator import index
 from typing import Any
 
 import msgspec
@@ -41,6 +42,8 @@ def _of_leaf(leaf: Any) -> bytes:
         return xxhash.xxh3_128_digest(b"".join(sorted(map(_of_leaf, leaf))))
     if isinstance(leaf, Mapping | Sequence) and not leaf:
         return b""
+    if isinstance(leaf, int) and type(leaf) is not bool:
+        leaf = index(leaf)  # as a copy of `job.step` has it
     if hasattr(leaf, "__dict__") and not (callable(leaf) or isinstance(leaf, torch.Tensor)):
         return of_tree(vars(leaf))
     bones, tensors = skeleton.split(leaf)

@@ -56,6 +56,7 @@ class Place(Struct, frozen=True, array_like=True):
     is_spoiled: bool = False  # it is of its own, which is skipped
     items: bytes = b""  # a digest of what its streams gave, in a loop's first steps
     randomness: bytes = b""  # its global generators' states, in the step after a checkpoint
+    total: int = 0  # of its loop, if it is sure of that
 
     @property
     def counts(self) -> bool:

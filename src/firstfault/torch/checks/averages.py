@@ -1,0 +1,136 @@
+"""Refuses a running average of the weights that is not tracked, which a restart would lose.
+
+Nothing that is tracked depends on one, so no comparison shows it. It is found by what it does: at
+each of a job's first steps, its elements all move one fraction of their way to a parameter's.
+Tensors are matched by their values, since a script may make its average anew in each step.
+"""
+
+import gc
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+import torch
+from torch import nn
+
+from firstfault.torch import skeleton
+from firstfault.torch.checks.updates import sample
+from firstfault.torch.refusal import RefusalError
+from firstfault.torch.state import snapshot
+from firstfault.torch.state.own import is_a_source
+from firstfault.torch.state.tracked import State
+
+STEPS = 5  # that are looked at. A warm-up's first may not move the weights
+IN_A_ROW = 2
+MIN_ELEMENTS = 16  # fewer could move so by chance
+PARAMETERS = 4
+MAX_ALIKE = 64  # tensors of one shape
+FIT = 0.1  # the part of a move that rounding may leave unexplained
+MAX_FRACTION = 0.95  # a copy goes all the way, and holds nothing of its own
+
+
+class _Look(NamedTuple):
+    weight: np.ndarray  # some of its elements
+    others: np.ndarray  # the same of each untracked tensor of its shape, in rows
+
+
+class UntrackedAverages:
+    def __init__(self, state: State) -> None:
+        self._state = state
+        self._looks: dict[torch.Tensor, list[_Look]] = {}
+        self._step = 0  # whose top is due
+
+    def at_top(self, step: int) -> None:
+        if step != self._step or step > STEPS:
+            return
+        self._step += 1
+        self._looks = self._looks or {each: [] for each in self._choose()}
+        if not self._looks:
+            return
+        untracked = self._untracked()
+        for parameter, looks in self._looks.items():
+            shape, weight = skeleton.local(parameter).shape, sample([parameter])
+            alike = [each for each in untracked if each.shape == shape][:MAX_ALIKE]
+            looks.append(_Look(weight, sample(alike).reshape(len(alike), len(weight))))
+            if _has_an_average(looks[-IN_A_ROW - 1 :]) and not self._may_hold_a_copy(shape.numel()):
+                raise RefusalError(
+                    f"a tensor of shape {tuple(shape)} is a running average of the weights, but is "
+                    "not tracked, so a restart would begin it again; give it to track(), in a "
+                    "module or a firstfault.torch.Counts"
+                )
+
+    def _choose(self) -> list[torch.Tensor]:
+        """Of the rarest shapes, which the fewest other tensors have."""
+        by_shape: dict[torch.Size, list[torch.Tensor]] = {}
+        for each in self._state.parameters():
+            part = skeleton.local(each)
+            if each.requires_grad and _is_plain(part) and part.numel() >= MIN_ELEMENTS:
+                by_shape.setdefault(part.shape, []).append(each)
+        return [alike[0] for alike in sorted(by_shape.values(), key=len)[:PARAMETERS]]
+
+    def _untracked(self) -> list[torch.Tensor]:
+        shapes = {skeleton.local(each).shape for each in self._looks}
+        kinds = {*map(id, (torch.Tensor, nn.Parameter, *map(type, self._looks)))}
+        parts = [skeleton.local(each) for each in gc.get_objects() if id(type(each)) in kinds]
+        found = {skeleton.identity(p): p for p in parts if _is_plain(p) and p.shape in shapes}
+        tracked = [self._state.tree(), self._state.inventory.unsaved(), self._state.parameters()]
+        for each in snapshot.dense(tracked).values():
+            found.pop(skeleton.identity(each), None)
+        return list(found.values())
+
+    def _may_hold_a_copy(self, elements: int) -> bool:
+        """An object of the script's may give its average in any form, such as a list or a clone."""
+        state = self._state
+        moments = [list(getattr(each, "state", {}).values()) for each in state.optimizers]
+        known = snapshot.dense([state.parameters(), state.buffers(), moments])
+        identities = set(map(skeleton.identity, known.values()))
+        own = (each for each in state.own.objects if not is_a_source(each))
+        states = [each.state_dict() for each in (*state.objects, *own) if not _is_pytorchs(each)]
+        held = 0
+        for _, leaf in skeleton.leaves(states):
+            if skeleton.is_dense(part := skeleton.local(leaf)):
+                held += part.numel() * (skeleton.identity(part) not in identities)
+            elif isinstance(leaf, np.ndarray | float | bytes):
+                held += len(leaf) if isinstance(leaf, bytes) else np.size(leaf)
+        return held >= elements
+
+
+def _is_pytorchs(each: object) -> bool:
+    return type(each).__module__.partition(".")[0] == "torch" and not isinstance(each, nn.Module)
+
+
+def _is_plain(each: torch.Tensor) -> bool:
+    """And safe to read. FSDP frees the storage of tensors that it keeps."""
+    if type(each) not in (torch.Tensor, torch.nn.Parameter) or not skeleton.is_dense(each):
+        return False
+    try:
+        has_memory = each.data_ptr() and each.untyped_storage().nbytes() >= each.nbytes
+    except RuntimeError:  # a wrapper that a transform has left, as of vmap
+        return False
+    return bool(has_memory and each.is_floating_point() and not each.is_nested)
+
+
+def _has_an_average(looks: list[_Look]) -> bool:
+    if len(looks) <= IN_A_ROW or len({len(each.weight) for each in looks}) > 1:
+        return False
+    rows = looks[0].others
+    with np.errstate(all="ignore"):
+        for before, after in pairwise(looks):
+            follows = np.zeros(len(after.others), bool)
+            is_kept = (after.others[:, None] == before.others).all(2).any(1)
+            for row in rows:
+                moves = after.others - row
+                # A mix with fixed weights moves as the weight does, and holds nothing of its own.
+                is_new = ~is_kept & np.isnan(_fractions(moves, after.weight - before.weight))
+                for target in (after.weight, before.weight):
+                    fractions = _fractions(moves, target - row)
+                    follows |= is_new & (fractions > 0) & (fractions < MAX_FRACTION)
+            rows = after.others[follows]
+    return bool(len(rows))
+
+
+def _fractions(moves: np.ndarray, way: np.ndarray) -> np.ndarray:
+    """How much of that way each move is. NaN if it leads elsewhere."""
+    fractions = moves @ way / (way @ way)
+    rest = np.linalg.norm(moves - fractions[:, None] * way, axis=1)
+    return np.where(rest < FIT * np.linalg.norm(moves, axis=1), fractions, np.nan)
