@@ -160,6 +160,47 @@ def test_a_stop_by_a_replica_that_does_not_save_outlasts_a_restart(job):
     assert (done.status, done.notes[-1]["step"]) == (0, 11)
 
 
+def test_an_automatic_block_leaves_no_gradient(job):
+    text = """
+        job.track(model, optimizer)
+        for step in job.steps(1):
+            with step:
+                train(step)
+        note(is_clear=model.weight.grad is None)
+    """
+    assert job(text, hosts=1).notes[-1]["is_clear"]
+
+
+def test_a_rerun_that_leaves_out_its_ended_phases_by_name_is_refused(job):
+    text = """
+        job.track(model, optimizer)
+        for name in job.phases(list(sys.argv[1])):
+            for step in job.steps(job.step + 1):
+                with step:
+                    train(step)
+            if name == "b":
+                break
+    """
+    assert job(text, "abc", hosts=1).status == 0
+    assert "would skip 'b', which the job is in" in job(text, "bc", hosts=1).output
+
+
+def test_a_scheduler_is_found_though_the_script_has_frozen_its_objects(job):
+    text = """
+        import gc, types
+        schedule = type("Schedule", (types.SimpleNamespace,), {})(optimizer=optimizer, count=0)
+        gc.freeze()
+        job.track(model, optimizer)
+        for step in job.steps(job.step + 2):
+            with step:
+                train(step)
+            schedule.count += step.committed
+        note(count=schedule.count, is_frozen=all(each is not schedule for each in gc.get_objects()))
+    """
+    notes = [job(text, hosts=1).notes[-1] for _ in range(2)]
+    assert [(note["count"], note["is_frozen"]) for note in notes] == [(2, True), (4, True)]
+
+
 MEAN = """
     job.track(model, optimizer)
     for epoch in job.phases(range(1, int(sys.argv[1]) + 1)):

@@ -166,3 +166,9 @@ def test_a_replica_that_joined_at_a_loops_end_waits_for_the_write_after_that_end
     assert not joiner.is_written(path, turn := joiner.next_turn(path, 10, edges=3))
     lead.write(path, lead.next_turn(path, 10, edges=3), print)
     assert joiner.is_written(path, turn)
+
+
+def test_the_scripts_function_may_close_its_file(tmp_path):
+    lead, path = writer(tmp_path, FIRST), tmp_path / "settings"
+    assert lead.write(path, lead.next_turn(path, 1), lambda file: (file.write(b"1"), file.close()))
+    assert path.read_bytes() == b"1"

@@ -129,6 +129,39 @@ def test_equal_items_are_refused_behind_dropout_unless_each_replica_takes_its_pa
         assert_refused(done, "all replicas read the same data")
 
 
+@pytest.mark.parametrize(
+    ("line", "status"),
+    [
+        ("torch.manual_seed(step.batch)", 1),
+        ("own.loss += job.replica", 1),
+        ("own.part = job.replica", 0),
+    ],
+)
+def test_neither_a_seed_nor_a_tally_hides_equal_items(job, line, status):
+    done = job(f"""
+        torch.manual_seed(job.rank)
+        items, own = job.stream(torch.arange(3200.).view(-1, 2, 40, 2)), type(counts)(loss=0.0, part=0)
+        job.track(model, optimizer, own=[items, own])
+        for step in job.steps(5):
+            with step:
+                {line}
+                torch.dropout(model(next(items)[own.part]), 0.5, True).mean().backward()
+    """)
+    assert (done.status, "all replicas read the same data" in done.output) == (status, bool(status))
+
+
+def test_an_untracked_scheduler_beside_a_tracked_one_is_refused(job):
+    text = """
+        warm_up, decay = (kind(optimizer, 0.5) for kind in (
+            torch.optim.lr_scheduler.LinearLR, torch.optim.lr_scheduler.ExponentialLR))
+        job.track(model, optimizer, warm_up)
+        for step in job.steps(1):
+            with step:
+                train(step)
+    """
+    assert_refused(job(text, hosts=1), "scheduler of SGD is not tracked")
+
+
 def test_a_sampler_that_divides_only_a_validation_set_is_not_refused(job):
     done = job("""
         torch.utils.data.DistributedSampler(range(9), shuffle=False)

@@ -2,6 +2,7 @@
 
 import dataclasses
 import gc
+from collections import deque
 
 import numpy as np
 import pytest
@@ -50,6 +51,16 @@ def test_a_number_that_has_changed_comes_back(make, later):
     scheduler.number = later
     second.restore(snapshot.unpack(snapshot.pack(first.changes())), may_shrink=False)
     assert its_scheduler.number == later
+
+
+@pytest.mark.parametrize("kind", [deque, torch.tensor, np.array])
+def test_so_does_one_in_a_deque_or_an_array_unless_its_holder_sets_no_rate(kind):
+    for holder, wanted in ((Plain, 7), (Slots, 0)):
+        pairs = [build(lambda each, _, make=holder: make(each, kind([0]))) for _ in range(2)]
+        (first, scheduler), (second, its_scheduler) = pairs
+        scheduler.number[0], held = 7, its_scheduler.number
+        second.restore(snapshot.unpack(snapshot.pack(first.changes())), may_shrink=False)
+        assert its_scheduler.number is held and held[0] == wanted
 
 
 def test_a_base_rate_that_is_taken_from_a_loaded_optimizer_is_the_first_runs():

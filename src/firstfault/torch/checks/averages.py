@@ -16,7 +16,7 @@ from torch import nn
 from firstfault.torch import skeleton
 from firstfault.torch.checks.updates import sample
 from firstfault.torch.refusal import RefusalError
-from firstfault.torch.state import snapshot
+from firstfault.torch.state import heap, snapshot
 from firstfault.torch.state.own import is_a_source
 from firstfault.torch.state.tracked import State
 
@@ -47,7 +47,8 @@ class UntrackedAverages:
         self._looks = self._looks or {each: [] for each in self._choose()}
         if not self._looks:
             return
-        untracked = self._untracked()
+        with heap.thawed():
+            untracked = self._untracked()
         for parameter, looks in self._looks.items():
             shape, weight = skeleton.local(parameter).shape, sample([parameter])
             alike = [each for each in untracked if each.shape == shape][:MAX_ALIKE]

@@ -94,6 +94,13 @@ class IdleOptimizers:
                     f"{name} is not tracked, so nothing would step it; give track() every "
                     "optimizer, and between phases change the groups of those"
                 )
+        if state.setup.untracked_schedules():
+            state.setup.find_schedulers()  # which collects those that it has dropped
+            if names := state.setup.untracked_schedules():
+                raise RefusalError(
+                    f"the scheduler of {names[0]} is not tracked, so nothing would step it; give "
+                    f"it to track(), in a SequentialLR if it follows another, or {MANUAL}"
+                )
 
     def _find(self, state: State) -> str:
         """One from before `track` may only have been tried out, unless its parameters lack one."""

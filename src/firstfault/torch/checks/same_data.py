@@ -20,11 +20,13 @@ from torch.utils.data import DataLoader, DistributedSampler
 from firstfault.torch import skeleton
 from firstfault.torch.refusal import RefusalError
 from firstfault.torch.state import dataloaders, digests, draws, randomness, trails
+from firstfault.torch.state.counts import Counts
 from firstfault.torch.state.own import Own
 from firstfault.torch.state.streams import Stream
 
 EQUAL_STEPS = 3  # with equal items, which is then no coincidence
 
+_BESIDE = b" beside "
 _ADVICE = (
     "dist.get_rank() and DistributedSampler divide the data only within one replica; use "
     "job.sampler(dataset, batch_size)[step.batch], or divide and seed it by job.replica"
@@ -79,14 +81,19 @@ class SameItems:
             is_default = all(each in SameData.defaults for each in orders)
             if is_default or not asked_for_batch:
                 return (b"default " if is_default else b"shards ") + b"".join(shards)
-        if asked_for_batch or len(own.streams) < len(own.objects):
+        if asked_for_batch or own.bare or torch.Generator in map(type, own.objects):
             return b""
-        return b"items " + trails.of_all([each.taken() for each in own.streams])
+        counts = skeleton.leaves(
+            [each.state_dict() for each in own.objects if type(each) is Counts]
+        )
+        places = [leaf for _, leaf in counts if not _is_a_measure(leaf)]
+        items = trails.of_all([each.taken() for each in own.streams])
+        return b"items " + items + _BESIDE + digests.of_tree(places)
 
     def compare(self, twins: Sequence[bytes], is_verified: bool) -> None:
         """In a loop that is not verified, each replica may take its own part of equal items."""
         if len(twins) > 1 and twins[0] and len(set(twins)) == 1:
-            self._equal.add(twins[0])
+            self._equal.add(twins[0].partition(_BESIDE)[0])
             is_certain = twins[0].startswith(b"shards") or len(self._equal) >= EQUAL_STEPS
             if twins[0].startswith(b"default") or (is_verified and is_certain):
                 raise RefusalError(
@@ -104,6 +111,13 @@ class SameItems:
                 place = [order.rank, order.num_replicas, order.seed, order.epoch, len(order)]
                 return self._shards[id(loader)] + trails.of_all(place)
         return b""
+
+
+def _is_a_measure(value: object) -> bool:
+    """Such as a sum of losses, which differs under dropout and chooses no data."""
+    return isinstance(value, float) or (
+        isinstance(value, torch.Tensor) and value.is_floating_point()
+    )
 
 
 def _loaders_of(source: object) -> list[Any]:

@@ -80,6 +80,10 @@ class Automatic:
             scheduler.step()
         self.note_schedules()
 
+    def clear(self) -> None:
+        for parameter in self._state.parameters():
+            parameter.grad = None
+
     def warm_up(self) -> None:
         """The optimizers make their state, which a twin's is then read into."""
         self._step_optimizers()

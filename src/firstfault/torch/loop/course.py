@@ -7,10 +7,15 @@ has one in all.
 from bisect import bisect_left
 from collections.abc import Collection, Sequence
 from itertools import pairwise
+from numbers import Real
+from pathlib import PurePath
 from typing import Any, Literal
 
 import msgspec
+import xxhash
 from msgspec import Struct
+
+from firstfault.torch import skeleton
 
 FORMAT = 5
 FIRST_CHECKS = 3  # twins compare digests in so many steps of each loop
@@ -44,6 +49,8 @@ class Course(Struct):
     loop: int = 0  # its number, from 1
     phase: int = 0  # from 1; 0 outside `phases`
     item: int | None = None  # that phase's, if it is a number
+    name: int | None = None  # a hash of that item, whatever it is
+    items: int = 0  # that `phases` was given, if that is known
     knows_item: bool = True  # formats before 4 did not record it
     total: int = 0
     is_total_inferred: bool = False  # by this process, until a step shows a twin's
@@ -122,6 +129,7 @@ class Course(Struct):
             self.shared_last = {}  # they might end this loop too
         self.loop += not is_again
         self.phase, self.item, self.total = position.phase, position.item, position.total
+        self.name, self.items = position.name, position.items
         self.writes, self.ending, self.check_until = position.writes, None, self.step + FIRST_CHECKS
 
     def is_check_due(self, checkpoint_steps: int) -> bool:
@@ -149,6 +157,14 @@ class Position(Struct, frozen=True):
     total: int
     writes: tuple[int, ...]
     opening_changes: bool = False
+    name: int | None = None
+    items: int = 0
+
+
+def name_of(item: object) -> int:
+    """A hash of the text, paths and numbers in a phase's item."""
+    plain = (each for _, each in skeleton.leaves([item]) if isinstance(each, str | PurePath | Real))
+    return xxhash.xxh32_intdigest(ascii([*map(str, plain)]).encode())
 
 
 def _upgraded(fields: dict[str, Any]) -> dict[str, Any]:

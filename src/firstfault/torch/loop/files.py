@@ -91,10 +91,10 @@ class Exports:
         part = draft.with_suffix(f".{_PART}{draft.suffix[1:]}")
         path.parent.mkdir(parents=True, exist_ok=True)
         try:
-            with part.open("xb") as file:
+            with part.open("xb") as file, open(os.dup(file.fileno()), "wb") as own:
                 write(file)
-                file.flush()
-                os.fsync(file.fileno())
+                file.close()  # as the script may have done
+                os.fsync(own.fileno())
             with suppress(FileNotFoundError):  # a later writer has taken it away
                 part.rename(draft)
         except BaseException:

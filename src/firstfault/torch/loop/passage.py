@@ -25,7 +25,7 @@ from firstfault.torch.checks import guards, own_state
 from firstfault.torch.checks.updates import Updates
 from firstfault.torch.loop import exits
 from firstfault.torch.loop.commit import OTHER_SHARD_S, CommitPoint
-from firstfault.torch.loop.course import Position
+from firstfault.torch.loop.course import Position, name_of
 from firstfault.torch.loop.interlude import Interlude, start_up_s
 from firstfault.torch.loop.latecomers import SCRIPT_HAS_ENDED, Latecomers
 from firstfault.torch.loop.sampler import Key, check_cut_as_before
@@ -34,6 +34,7 @@ from firstfault.torch.loop.step import Step
 from firstfault.torch.loop.steps import Loop, WarmUp
 from firstfault.torch.loop.totals import Totals
 from firstfault.torch.refusal import RefusalError, refusal_behind
+from firstfault.torch.state import heap
 from firstfault.torch.state.streams import Stream
 from firstfault.torch.state.tracked import State, Stateful
 from firstfault.torch.transport.averaging import Place
@@ -83,6 +84,7 @@ class Passage:
         self.on_attempt: Callable[[Loop, Step], None] = lambda *_: None
         self._phase = 0  # that the script is in, from 1
         self._item: object = None
+        self._items = 0  # so many, if their number is known
         self._has_phases = False
         self._latest: Position | None = None  # loop that the script has asked for
         self._writes: list[int] = []  # before any loop or phase, and as this phase opened
@@ -110,7 +112,7 @@ class Passage:
     def track(
         self, shared: Sequence[Stateful], own: Iterable[Any], on_load: Callable[[], object]
     ) -> None:
-        with self._refusing():
+        with self._refusing(), heap.thawed():
             if not self.start:
                 raise RefusalError("call track() before steps(), with all that will ever train")
             own = [own] if hasattr(own, "state_dict") else list(own)
@@ -142,6 +144,7 @@ class Passage:
             what = "is called twice" if self._has_phases else "follows a loop that is outside it"
             self._refuse_a_second(f"job.phases {what}")
         self._has_phases, self._first_writes = True, len(self._writes)
+        self._items = len(items) if isinstance(items, list | tuple) else 0
         self._point.state.setup.note_first()
         if self.start:
             self.start.is_in_phases = True
@@ -249,7 +252,7 @@ class Passage:
     def _check_skipped(self, skipped: list[object], item: object) -> None:
         if skipped and self.start:
             with self._refusing():
-                self.start.check_items(skipped, item)
+                self.start.check_items(skipped, item, self._items)
 
     def _digest(self) -> bytes:
         with self._point.whole_state():
@@ -279,10 +282,11 @@ class Passage:
             self._refuse_a_second("the script has two loops in one phase")
         if self._latest and not self._phase:
             self._refuse_a_second("the script has a second loop outside job.phases")
-        with self._refusing():
+        with self._refusing(), heap.thawed():
             self._check_way_here()
             if not manual:
                 self._idle.check(self._point.state)
+        with self._refusing():
             point, start, self._asked = self._point, self.start, total
             if start and start.is_again(self._phase):
                 total = self.totals.first(point.course, total, start.step, start.is_rerun)
@@ -292,7 +296,13 @@ class Passage:
             item = self._item if self._phase and type(self._item) is int else None
             changes = bool(self._phase) and self._at_phase != self._digest()
             self._latest = position = Position(
-                self._phase, item, total, tuple(self._writes), changes
+                self._phase,
+                item,
+                total,
+                tuple(self._writes),
+                changes,
+                name_of(self._item),
+                self._items,
             )
             self._no_loop.end()
             if start and not (self._runtime.driver.restores or start.is_again(self._phase)):

@@ -8,6 +8,7 @@ Within one job the script is the same, and takes the job's total. A *rerun* is a
 script may have other totals, and more phases or fewer.
 """
 
+import reprlib
 from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
@@ -27,7 +28,7 @@ from firstfault.torch.checks import division
 from firstfault.torch.checks.resume import NextStep, Resume
 from firstfault.torch.checks.updates import Update, Updates
 from firstfault.torch.loop.commit import CommitPoint
-from firstfault.torch.loop.course import FORMAT, Course, Ending, Position
+from firstfault.torch.loop.course import FORMAT, Course, Ending, Position, name_of
 from firstfault.torch.loop.steps import WarmUp
 from firstfault.torch.loop.totals import ResumedStep
 from firstfault.torch.refusal import RefusalError
@@ -173,12 +174,17 @@ class Start:
         self._read(self._read_if_it_fits)
         self._point.on_load()
 
-    def check_items(self, skipped: Sequence[object], item: object) -> None:
+    def check_items(self, skipped: Sequence[object], item: object, items: int) -> None:
         """At the job's phase, or with None after the last, if there were too few."""
         wanted = self._point.course.item
         numbers = [each for each in skipped if type(each) is int]
         if wanted in numbers and not (type(item) is int and item == wanted):
             raise _other_items(f"would skip {wanted}, which the job is in")
+        # Each replica may have its own order of the same names, but not fewer than before.
+        course = self._point.course
+        passed = [each for each in skipped if name_of(each) == course.name != name_of(item)]
+        if passed and 0 < items < course.items:
+            raise _other_items(f"would skip {reprlib.repr(passed[0])}, which the job is in")
         self._lacks_items = not self._point.course.knows_item
         if self._lacks_items and item is None:
             raise _other_items(f"has no phase {self.phase}, which the job is in")

@@ -109,6 +109,7 @@ class Loop:
         self._step: Step | None = None  # the latest attempt
         self._repeat: Repeat | None = None  # that it is
         self._batch, self._randomness = 0, Randomness.now()  # the replica's own, at its top
+        self._seed = torch.initial_seed()  # likewise
         self._metrics: dict[str, float] = {}  # shared within it
         self._versions: list[int] | None = None  # of the weights, where the script may have left
         self.is_altered = False  # by lines that ran after it had
@@ -191,8 +192,7 @@ class Loop:
         parameters = state.parameters()
         if self._automatic:
             self._automatic.check_schedules()
-            for parameter in parameters:
-                parameter.grad = None
+            self._automatic.clear()
         self.guards.watch(parameters)
         state.setup.note_flags(parameters)
         self._attempts += 1
@@ -200,7 +200,7 @@ class Loop:
             state.mark(by_content=self._attempts == 1)
         if self._attempts == 1:
             self._draw_as_before_the_restart()
-        self._randomness = Randomness.now(state.devices())
+        self._randomness, self._seed = Randomness.now(state.devices()), torch.initial_seed()
         if point.holds_state:
             self._batch = self._dealt()[self._runtime.replica]
             point.numbers.at_top(self, state, point.course.loop, point.course.step)
@@ -383,8 +383,10 @@ class Loop:
             state.check_plain()
         place = replace(self.place, waited=tuple(point.metrics), is_left_out=bool(self._repeat))
         place = replace(place, total=0 if point.course.is_total_inferred else point.course.total)
-        if self._runtime.job.dp > 1 and step.number < self._first_step + FIRST_CHECKS:
-            place = replace(place, items=self._same_items.digest(step.batch_was_asked_for))
+        if self._runtime.job.dp > 1 and step.number <= self._first_step + FIRST_CHECKS:
+            is_a_seed = torch.initial_seed() != self._seed and not point.course.samplers
+            chooses_data = step.batch_was_asked_for and not is_a_seed
+            place = replace(place, items=self._same_items.digest(chooses_data))
         saved = self._first_step, point.course.save_at
         if step.number % point.checkpoint_steps == 0 or step.number in saved:
             place = replace(place, randomness=snapshot.pack(tuple(self._randomness)))
@@ -536,6 +538,8 @@ class Loop:
         if self._point.withheld:
             self._point.withheld.end()
         self._updates.applied(self._state)
+        if self._automatic:
+            self._automatic.clear()
         course.step += 1
         step.committed, self.has_committed, self._is_torn = True, True, False
         self._point.show()

@@ -5,8 +5,12 @@ be a trainer, with numbers that are its replica's own. So only those count that 
 """
 
 import copy
+import dis
 import gc
+import math
+from collections import deque
 from collections.abc import Sequence
+from functools import cache
 from types import FunctionType, MemberDescriptorType, ModuleType
 from typing import Any
 
@@ -45,20 +49,53 @@ def numbers(scheduler: object) -> dict[str, Any]:
     if any(issubclass(type(value), torch.nn.Module) for _, value in found):
         names = _names_behind_rates(type(scheduler))
         found = [(name, value) for name, value in found if name in names and _is_a_number(value)]
+    if _sets_rates(type(scheduler)):  # a logger's are its replica's own
+        found = [(name, _unwrapped(value)) for name, value in found]
     return {name: v.copy() if type(v) in (list, dict) else v for name, v in found if _is_plain(v)}
 
 
 def set_numbers(scheduler: object, values: dict[str, Any]) -> None:
     """The script may read its lists and dicts by other names."""
     for name, value in values.items():
-        held = getattr(scheduler, name, None)
+        held: Any = getattr(scheduler, name, None)
         if type(held) is list and type(value) is list:
             held[:] = value
         elif type(held) is dict and type(value) is dict:
             held.clear()
             held.update(value)
+        elif type(held) is deque and type(value) is list:
+            held.clear()
+            held.extend(value)
+        elif _is_an_array(held) and tuple(held.shape) == numpy.shape(value):
+            held[...] = held.new_tensor(value) if type(held) is torch.Tensor else value
         else:
             object.__setattr__(scheduler, name, copy.copy(value))
+
+
+def _unwrapped(value: Any) -> Any:
+    if _is_an_array(value):
+        return value.tolist()
+    return list(value) if type(value) is deque else value
+
+
+def _is_an_array(value: Any) -> bool:
+    is_one = type(value) is numpy.ndarray or (
+        type(value) is torch.Tensor and not value.requires_grad
+    )
+    return is_one and value.ndim <= 1 and math.prod(value.shape) <= MAX_NUMBERS
+
+
+@cache
+def _sets_rates(kind: Any) -> bool:
+    codes = (
+        f.__code__ for base in kind.__mro__ for f in vars(base).values() if type(f) is FunctionType
+    )
+    return any(
+        not {"update", "fill_", "copy_"}.isdisjoint(code.co_names)
+        or any(each.opname == "STORE_SUBSCR" for each in dis.get_instructions(code))
+        for code in codes
+        if "param_groups" in code.co_names
+    )
 
 
 def _names_behind_rates(kind: type) -> set[str]:

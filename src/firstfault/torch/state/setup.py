@@ -13,6 +13,7 @@ from typing import Any
 
 import torch
 from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
 from firstfault.torch.refusal import RefusalError
 from firstfault.torch.state import schedulers
@@ -69,6 +70,16 @@ class Setup:
         alike = [each for name, each in named if names.count(name) > 1]
         parts = set(map(id, _with_parts(self._tracked))) if alike else set()
         self._namesakes = [each for each in alike if id(each[0]) not in parts]
+
+    def untracked_schedules(self) -> list[str]:
+        """The optimizers of those that an automatic loop would have stepped."""
+        parts = set(map(id, _with_parts(self._tracked)))
+        return [
+            type(each.optimizer).__name__
+            for each, _ in (*self._schedulers.values(), *self._namesakes)
+            if isinstance(each, LRScheduler) and not isinstance(each, ReduceLROnPlateau)
+            if id(each) not in parts
+        ]
 
     def whole(self) -> dict[str, Any]:
         places = {parameter: place for place, parameter in enumerate(self._parameters())}
