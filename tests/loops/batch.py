@@ -26,6 +26,7 @@ from tests.loops.recipe import (
     draw_with_breaks,
     draw_with_orders,
     draw_with_rounds,
+    draw_with_whiles,
 )
 from tests.loops.replay import Wrong
 from tests.loops.trial import Trial
@@ -63,10 +64,12 @@ def main():
     parser.add_argument("--breaks", action="store_true", help="end each epoch early")
     parser.add_argument("--rounds", action="store_true", help="streams, plain calls and exports")
     parser.add_argument("--orders", action="store_true", help="odd loaders, schedulers and totals")
+    parser.add_argument("--whiles", action="store_true", help="--rounds, in a `while`")
     options = parser.parse_args()
     make = draw_with_breaks if options.breaks else draw_at_an_end if options.at_ends else draw
     make = draw_with_rounds if options.rounds else make
     make = draw_with_orders if options.orders else make
+    make = draw_with_whiles if options.whiles else make
     if options.recipe:
         recipes = [msgspec.json.decode(options.recipe.read_bytes(), type=Recipe)]
     elif ":" in options.seeds:

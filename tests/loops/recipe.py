@@ -90,7 +90,7 @@ class Recipe(Struct, frozen=True, kw_only=True, omit_defaults=True):
     )
     plain_calls: bool = False  # `begin`, `reduce` and `end`, in place of `steps`
     names_steps: bool = False  # the iterator has a name, so that a `break` does not close it
-    rounds_by: str = "range"  # or "own names" or "dicts"
+    rounds_by: str = "range"  # or "own names", "dicts" or "while"
     opens_files: bool = False  # a replica's first batch of each epoch moves own state to its start
     unfreezes: bool = False
     exports: bool = False
@@ -236,6 +236,11 @@ def draw_with_rounds(seed):
         opens_files=data != "own stream" and rng.random() < 0.5, workers=rng.choice((0, 0, 1)),
         faults=tuple(faults), plain_calls=plain_calls, stops=recipe.stops or plain_calls,
     )  # fmt: skip
+
+
+def draw_with_whiles(seed):
+    """The same, with a `while` that takes its epochs from endless phases."""
+    return replace(draw_with_rounds(seed), rounds_by="while")
 
 
 def draw_with_orders(seed):

@@ -5,6 +5,7 @@ FOLDER has its file `due-N`, and whoever renames that file to `done-N` acts it o
 """
 
 import atexit
+import itertools
 import json
 import os
 import signal
@@ -60,6 +61,11 @@ class Loop:
 
     def run(self):
         recipe, job = self.recipe, self.job
+        if recipe.rounds_by == "while":
+            phases = job.phases(itertools.count())
+            while (epoch := next(phases, recipe.epochs)) < recipe.epochs and self.run_epoch(epoch):
+                pass
+            return
         rounds = {
             "range": range(recipe.epochs),
             "own names": [f"{job.replica}/{epoch}" for epoch in range(recipe.epochs)],

@@ -201,6 +201,17 @@ def test_a_scheduler_is_found_though_the_script_has_frozen_its_objects(job):
     assert [(note["count"], note["is_frozen"]) for note in notes] == [(2, True), (4, True)]
 
 
+def test_steps_that_are_trained_again_for_an_error_after_the_loop_are_no_progress(job):
+    text = """
+        job.track(model, optimizer)
+        for step in job.steps(12):
+            with step:
+                train(step)
+        job.generation > 5 or misspelt()
+    """
+    assert job(text, hosts=1, flags=["--max-restarts=2"]).status == 1
+
+
 MEAN = """
     job.track(model, optimizer)
     for epoch in job.phases(range(1, int(sys.argv[1]) + 1)):
@@ -211,6 +222,22 @@ MEAN = """
             losses.append(1)
         print(sum(losses) / len(losses))
 """
+
+
+@pytest.mark.parametrize(("hosts", "epochs"), [(2, 3), (1, 2)])
+def test_a_rerun_leaves_out_an_ended_epoch_whose_mean_loss_it_cannot_print(job, hosts, epochs):
+    text = MEAN + "    job.write('model', lambda file: note(exported=True))"
+    assert job(text, 2, hosts=hosts).status == 0
+    done = job(text, epochs, hosts=hosts)
+    assert (done.status, done.told("Verdict")) == (0, [])
+    assert [note["step"] for note in done.notes if "exported" in note] == [epochs]
+
+
+def test_but_not_if_the_lines_after_its_loop_change_the_state(job):
+    text = MEAN + "        model.bias.requires_grad_(epoch != 2)"
+    assert job(text, 2, hosts=1).status == 0
+    done = job(text, 3, hosts=1, flags=["--max-restarts=1"])
+    assert (done.status, done.notes) == (1, []) and "if losses:" in done.output
 
 
 @pytest.mark.xfail(strict=True, reason="it runs the lines after a loop that it has not trained")

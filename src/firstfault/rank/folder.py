@@ -245,9 +245,10 @@ class Folder:
         if own := self._look().begun_in(view.lineage, view):
             self._disk.put(f"{own.folder}/marks/{name}", b"")
 
-    def is_marked(self, view: View, name: str) -> bool:
-        own = self._look().begun_in(view.lineage, view)
-        return own is not None and name in self._disk.names(f"{own.folder}/marks")
+    def is_marked(self, view: View, name: str, in_any_lineage: bool = False) -> bool:
+        found = self._look()
+        ours = found.of_job(view) if in_any_lineage else [found.begun_in(view.lineage, view)]
+        return any(name in self._disk.names(f"{each.folder}/marks") for each in ours if each)
 
     def latest_complete(self, view: View) -> Checkpoint | None:
         """Of this view's lineage, as its ledger counts."""

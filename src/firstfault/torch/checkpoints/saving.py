@@ -43,6 +43,7 @@ RECORD_POLL_S = 0.05
 FAILING_WAIT_S = 1.0  # a failing rank's twins wait for its death, so it spares a save only this
 
 UPDATE = "next-update"  # the name of a checkpoint's record of that
+IDLE_LINES = "next-idle"  # says that the rest of its phase has run, and changed nothing
 
 
 class Late(Struct):
@@ -153,6 +154,10 @@ class Checkpoints:
     def note_update(self, step: int, data: bytes) -> None:
         self.note_next(self._runtime.driver.view, step, lambda: data, UPDATE)
 
+    def note_idle_lines(self, step: int) -> None:
+        with self.on_storage(), suppress(OSError, Unusable):
+            self._folder.save_next(self._runtime.driver.view, step, b"", IDLE_LINES)
+
     def next_after_origin(self, name: str = "next") -> bytes | None:
         with self.on_storage(), suppress(OSError, Unusable):
             if self._origin:
@@ -199,9 +204,9 @@ class Checkpoints:
         with self.on_storage(), suppress(OSError, Unusable):
             self._folder.mark(self._runtime.driver.view, name)
 
-    def is_marked(self, name: str) -> bool:
+    def is_marked(self, name: str, in_any_lineage: bool = False) -> bool:
         with self.on_storage(), suppress(OSError, Unusable):
-            return self._folder.is_marked(self._runtime.driver.view, name)
+            return self._folder.is_marked(self._runtime.driver.view, name, in_any_lineage)
         return False
 
     def applied(self, view: View) -> None:

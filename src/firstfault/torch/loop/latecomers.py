@@ -7,6 +7,7 @@ is no fault of a host, and would happen again. So the process makes way for one 
 - A replacement starts again once the job is in its next loop, or ends with the script. From then
   on, twins wait for a replica that is away before a loop's last steps, and not only after them.
 - A restarted job starts again from the checkpoint before that loop's end.
+- A rerun starts again, and leaves that phase out, if the earlier run's lines there changed nothing.
 """
 
 import os
@@ -26,6 +27,7 @@ LAST_STEPS = 2  # a replica that is admitted during one step joins the next
 
 # Marks in the checkpoint folder.
 SCRIPT_HAS_ENDED = "ended"
+SKIPS_A_PHASE = "skips-a-phase"
 _NEEDS_A_STEP = "needs-a-step"
 
 _OF_AN_EMPTY_LOOP = ArithmeticError, NameError, LookupError, ValueError, TypeError, AttributeError
@@ -38,6 +40,7 @@ class Latecomers:
         self._missed: Course | None = None  # at the end of such a loop, until the next one
         self._plain_hook: Callable[..., object] | None = None
         self._has_waited_in = 0  # a loop
+        self.may_skip = False
 
     def watch(self, missed: Course | None) -> None:
         self._missed = missed
@@ -89,6 +92,10 @@ class Latecomers:
             sys.stdout.flush()
             os._exit(0)  # Python has settled on status 1
         self.restart_before(missed, why)
+        if self.may_skip:
+            checkpoints.mark(SKIPS_A_PHASE)
+            if checkpoints.is_marked(SKIPS_A_PHASE):
+                runtime.restart(why)
         runtime.say(
             f"{why}: the checkpoint is of its end. Let those lines do without the loop's "
             "variables, as by `if losses:`, or keep those in a tracked firstfault.torch.Counts"

@@ -34,7 +34,7 @@ from firstfault.torch.loop.step import Step
 from firstfault.torch.loop.steps import Loop, WarmUp
 from firstfault.torch.loop.totals import Totals
 from firstfault.torch.refusal import RefusalError, refusal_behind
-from firstfault.torch.state import heap
+from firstfault.torch.state import digests, heap
 from firstfault.torch.state.streams import Stream
 from firstfault.torch.state.tracked import State, Stateful
 from firstfault.torch.transport.averaging import Place
@@ -99,6 +99,7 @@ class Passage:
         self._has_left_one = False
         self._asked = 0  # the total, as the script gave it for its latest loop
         self._at_phase = b""  # a digest of the shared state as this phase opened
+        self._at_end = b""  # and of all that a writer held as its loop ended
         self.samplers: set[Key] = set()  # that the script has made
         self._samplers_before: tuple[Key, ...] = ()  # that a rerun's loop had read
         self._given_phases: Callable[[], object]
@@ -163,7 +164,9 @@ class Passage:
                 if self.start:
                     self.start.open_phase(phase)
                 self._at_phase = self._digest()
-                yield item
+                if not (self.start and self.start.skips(phase)):
+                    yield item
+                self._note_if_idle()
                 self._leave(ends_its_phase=True)
                 if self.start and not self.start.close_phase():
                     self._go_back()
@@ -258,6 +261,17 @@ class Passage:
         with self._point.whole_state():
             return self._point.state.digest()
 
+    def _digest_of_all(self) -> bytes:
+        point = self._point
+        with point.whole_state():
+            return digests.of_tree([point.state.for_a_twin(), point.metrics, point.is_to_stop])
+
+    def _note_if_idle(self) -> None:
+        """As a phase ends. A rerun can do without lines that have changed nothing."""
+        before, self._at_end = self._at_end, b""
+        if before and before == self._digest_of_all():
+            self._checkpoints.note_idle_lines(self._point.course.step)
+
     def _go_back(self) -> NoReturn:
         """Its phase's lines before the loop have run twice, and those after it once."""
         why = "the script left out the loop that the checkpoint ends, but not the lines before it"
@@ -343,6 +357,7 @@ class Passage:
         ending = start.ending(position.phase)
         start.expect_update(self._updates)
         start.begin(position)
+        self._latecomers.may_skip = start.may_skip and position.phase == start.phase
         self._samplers_before = self._point.course.samplers if start.is_rerun else ()
         self.start, self._is_cold = None, not (self._point.holds_state or start.warm_up)
         loop = self._open(manual, start.warm_up)
@@ -435,6 +450,10 @@ class Passage:
             mend = "mend its folder" if self._is_worth_exporting else "mend what made it diverge"
             mend = "mend its script" if loop.is_altered else mend
             self._unsaved = f"the job has no final checkpoint; {mend} and rerun it ({why})"
+        # Before its second loop, nothing shows whether a script adds its totals up.
+        elif point.course.loop > 1 and self._checkpoints.has_begun(point.course.step):
+            is_due = point.course.ending == "total" and not ends_its_phase
+            self._at_end = self._digest_of_all() if is_due else b""
         if point.is_stopped and not self._is_worth_exporting:
             self.is_cut_short = point.course.step < point.course.total
         self._pause = Interlude.after(point.course.loop, self._runtime, not self._unsaved)

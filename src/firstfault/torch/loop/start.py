@@ -23,12 +23,13 @@ from msgspec.structs import replace
 from firstfault.rank.disk import Stream
 from firstfault.rank.driver import effects
 from firstfault.torch import skeleton
-from firstfault.torch.checkpoints.saving import UPDATE, Checkpoints
+from firstfault.torch.checkpoints.saving import IDLE_LINES, UPDATE, Checkpoints
 from firstfault.torch.checks import division
 from firstfault.torch.checks.resume import NextStep, Resume
 from firstfault.torch.checks.updates import Update, Updates
 from firstfault.torch.loop.commit import CommitPoint
 from firstfault.torch.loop.course import FORMAT, Course, Ending, Position, name_of
+from firstfault.torch.loop.latecomers import SKIPS_A_PHASE
 from firstfault.torch.loop.steps import WarmUp
 from firstfault.torch.loop.totals import ResumedStep
 from firstfault.torch.refusal import RefusalError
@@ -69,6 +70,9 @@ class Start:
         else:
             point.course = Course.decode(world.agree("course", runtime.ask_a_twin().encode()))
         self._late = checkpoints.late_after_origin()
+        is_idle = self.is_rerun and checkpoints.next_after_origin(IDLE_LINES) is not None
+        self.may_skip = self._all_say(is_idle)  # the phase whose loop the checkpoint ends
+        self._skips = self.may_skip and self._all_say(checkpoints.is_marked(SKIPS_A_PHASE, True))
         self._at_phase = b""  # a digest of the state as the job's phase opened
         self.misfit = ""  # why the model lacks the checkpoint's weights, for now
         self._resumed = ResumedStep(point.course.step)
@@ -160,6 +164,11 @@ class Start:
             if self._loaded != self._digest():
                 self._load_again()
             self._at_phase = self._digest()
+
+    def skips(self, phase: int) -> bool:
+        if (skips := self._skips and phase == self.phase) and self._checkpoints.speaks:
+            self._runtime.say(f"phase {phase} is left out, since an earlier run came to its end")
+        return skips
 
     def close_phase(self) -> bool:
         """It has done so. Returns whether the state is certain to be the job's after that phase."""
