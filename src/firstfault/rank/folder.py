@@ -182,15 +182,17 @@ class Folder:
         write: Stream,
         host: str = "",
         by_break: bool = False,
+        replaces: bool = False,
     ) -> None:
-        """Only committed steps are saved, so a shard that a twin wrote first is as good."""
+        """A shard that a twin wrote first is as good, unless a vote has found that twin odd."""
         folder = folder_of(Checkpoint(self.claim(view).number, step))
         self.check_not_fenced(view, replica, generation)
         if host:
             self._disk.put(f"{folder}/by-{generation}-{host}", b"")
         if by_break:
             self._disk.put(f"{folder}/{BY_BREAK}", b"")
-        self._disk.create(f"{folder}/shard-{self._shard}", write)
+        put = self._disk.replace if replaces else self._disk.create
+        put(f"{folder}/shard-{self._shard}", write)
 
     def save_shared(self, view: View, step: int, means: dict[str, float]) -> None:
         if own := self._look().begun_in(view.lineage, view):
@@ -249,6 +251,12 @@ class Folder:
         found = self._look()
         ours = found.of_job(view) if in_any_lineage else [found.begun_in(view.lineage, view)]
         return any(name in self._disk.names(f"{each.folder}/marks") for each in ours if each)
+
+    def was_marked(self, view: View, name: str) -> bool:
+        """In the job's lineage before this view's."""
+        earlier = (each for each in self._look().of_job(view) if each.epoch < view.lineage)
+        last = max(earlier, key=lambda each: each.epoch, default=None)
+        return last is not None and name in self._disk.names(f"{last.folder}/marks")
 
     def latest_complete(self, view: View) -> Checkpoint | None:
         """Of this view's lineage, as its ledger counts."""

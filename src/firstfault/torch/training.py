@@ -107,7 +107,7 @@ class Training:
         self.stage = runtime.topology.stage(self.rank)
         self.generation = runtime.sender.generation  # 0 unless this process replaced another
         self.tensor_group, self.pipeline_group = world.tensor_group, world.pipeline_group
-        self._point = CommitPoint(runtime, checkpoint_steps)
+        self._point = CommitPoint(runtime, checkpoints, checkpoint_steps)
         self._passage = Passage(runtime, world, self._point, checkpoints, pause)
         self._lead = Lead(runtime, self._point, checkpoints, self._passage)
         atexit.register(self._passage.exit, os.getpid())

@@ -71,6 +71,7 @@ class Checkpoints:
         self._opened: tuple[BinaryIO, int] | None = None
         self._files = ExitStack()
         self._saved_step: int | None = None
+        self.doubted_step: int | None = None  # a twin may have saved it from a wrong state
         self._begun_step: int | None = None  # of the latest save
         self._has_claimed = self._is_shared = False
         self._steps_in_view = (-1, 0)  # a view's number, and how many
@@ -204,6 +205,14 @@ class Checkpoints:
         with self.on_storage(), suppress(OSError, Unusable):
             self._folder.mark(self._runtime.driver.view, name)
 
+    def mark_once(self, name: str) -> bool:
+        """Whether this lineage now has that mark, and the job's lineage before it had not."""
+        view = self._runtime.driver.view
+        with self.on_storage(), suppress(OSError, Unusable):
+            self._folder.mark(view, name)
+            return self._folder.is_marked(view, name) and not self._folder.was_marked(view, name)
+        return False
+
     def is_marked(self, name: str, in_any_lineage: bool = False) -> bool:
         with self.on_storage(), suppress(OSError, Unusable):
             return self._folder.is_marked(self._runtime.driver.view, name, in_any_lineage)
@@ -322,7 +331,10 @@ class Checkpoints:
                 self._folder.clear_failed(view, step)
         with self._reporting(f"the checkpoint of step {step} was not saved"):
             generation, host = self._assignment.generation, self._assignment.host
-            self._folder.save(view, self._replica, generation, step, write, host, by_break)
+            replaces = step == self.doubted_step
+            self._folder.save(
+                view, self._replica, generation, step, write, host, by_break, replaces
+            )
             self._saved_step = step
             self._report("")
             self._look_for_complete(view)

@@ -9,7 +9,6 @@ optimizers' state arrives.
 
 import copy
 import math
-import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from functools import partial
@@ -19,12 +18,14 @@ import msgspec
 from firstfault.rank.driver import effects
 from firstfault.rank.driver.effects import Effect
 from firstfault.torch import skeleton
+from firstfault.torch.checkpoints.saving import Checkpoints
+from firstfault.torch.checks.differences import Differences
 from firstfault.torch.checks.numbers import Numbers
 from firstfault.torch.checks.withheld import Withheld
 from firstfault.torch.loop.course import Course
 from firstfault.torch.loop.interlude import start_up_s
 from firstfault.torch.refusal import RefusalError, is_of_the_host
-from firstfault.torch.state import digests, snapshot
+from firstfault.torch.state import digests
 from firstfault.torch.state.snapshot import Manifest, Snapshot
 from firstfault.torch.state.tracked import State
 from firstfault.torch.transport import copying
@@ -39,16 +40,14 @@ from firstfault.torch.transport.twins import Twins
 # Hashing runs at 7 GB/s a thread on an idle host. It is allowed to be a hundred times slower.
 SLOWEST_BYTES_PER_S = 70e6
 STATE_GROWTH = 4  # from the parameters to the whole state, as under Adam with master weights
-MAX_HEALS_IN_A_ROW = 2
-OTHER_SHARD_S = 10.0  # for the shard that differs to end the job, with a message that names the key
-MAX_NAMED_KEYS = 3
 
 
 class CommitPoint:
-    def __init__(self, runtime: Runtime, checkpoint_steps: int) -> None:
+    def __init__(self, runtime: Runtime, checkpoints: Checkpoints, checkpoint_steps: int) -> None:
         self._runtime, self._driver = runtime, runtime.driver
         self.checkpoint_steps = checkpoint_steps
         self.averager, self.numbers = Averager(), Numbers(runtime, self.digest)
+        self._differences = Differences(runtime, checkpoints)
         self._donor = Donor(runtime, self._snapshot, self.digest, self._for_a_witness)
         self._lender = Lender(runtime, self._prepare)
         self._twins: Twins | None = None
@@ -252,42 +251,22 @@ class CommitPoint:
         self._runtime.tell(self._driver.reduced, order.group)
 
     def _note_difference(self, order: effects.Differs) -> None:
-        runtime, replicas = self._runtime, ", ".join(map(str, order.replicas))
-        if not order.split and self.course.note_differing(order.replicas) <= MAX_HEALS_IN_A_ROW:
-            if runtime.replica in order.replicas and runtime.shard == 0:
-                runtime.say(
-                    f"replica {runtime.replica} differed from its twins after {order.step} steps, "
-                    "and takes their state"
-                )
-            return
-        keys = self._differing_keys()
-        if not keys:
-            time.sleep(OTHER_SHARD_S)
-        who = "replicas" if order.split else f"replica {replicas} and the rest, again and again,"
-        raise RefusalError(
-            f"{', '.join(keys) or 'tracked state'} differs between {who} after {order.step} steps; "
-            "change shared state only from shared state, averaged gradients and step.shared, and "
-            "give what belongs to one replica to track(..., own=[...]). Give gradients that "
-            "are in no .grad to step.reduce(buffers=...)"
-        )
+        differences, course, step = self._differences, self.course, order.step
+        is_saved = step > 0 and (step % self.checkpoint_steps == 0 or step == course.save_at)
+        if not differences.heals(order, course):
+            raise differences.give_up(order, course, self.state, is_saved, self._exchange)
+        if differences.succeeds_the_writer(order) and is_saved and not self._is_leaving:
+            self.save(step)
 
-    def _differing_keys(self) -> list[str]:
-        own = digests.by_path(tree := self.state.without_buffers())
+    def _exchange(self, data: bytes) -> list[bytes]:
         group = self._runtime.latest_group()  # a new one, if the driver means to heal the odd
         if self._twins and self._twins.group.ranks != group.ranks:
             return []
         group.await_formed()
         try:
-            sent = self._twins_in(group).exchange(msgspec.msgpack.encode(own))
+            return self._twins_in(group).exchange(data)
         except Aborted:
             return []
-        theirs = [msgspec.msgpack.decode(data, type=dict[str, bytes]) for data in set(sent)]
-        paths = dict.fromkeys(path for each in (own, *theirs) for path in each)
-        keys = [path for path in paths if len({each.get(path) for each in theirs}) > 1]
-        tensors = snapshot.dense(tree)
-        keys.sort(key=tensors.__contains__)  # a rate or a count is more often the cause
-        more = len(keys) - MAX_NAMED_KEYS
-        return keys[:MAX_NAMED_KEYS] + [f"and {more} more"] * (more > 0)
 
     # Copying.
 
@@ -324,7 +303,7 @@ class CommitPoint:
         if order.lender is not None:
             lender = runtime.topology.replica(order.lender)
             self.numbers.take_from(lender, fetcher.beside, self.course.step, self.has_trained)
-        self.has_fetched = self.holds_state = True
+        self.has_fetched = self.holds_state = self._differences.has_copied = True
         self._unconfirmed = order.group, fetcher
         with self.loading():
             self.on_load()

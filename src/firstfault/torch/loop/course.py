@@ -133,11 +133,12 @@ class Course(Struct):
         self.writes, self.ending, self.check_until = position.writes, None, self.step + FIRST_CHECKS
 
     def is_check_due(self, checkpoint_steps: int) -> bool:
-        """Also in the step that a checkpoint follows, so that twins which differ save nothing."""
+        """Also on both sides of a checkpoint, so that none stays which twins do not agree with."""
         applied = self.step + 1
         return self.step < self.check_until or 0 in (
             applied % CHECK_STEPS,
             applied % checkpoint_steps,
+            self.step % checkpoint_steps,
         )
 
     def note_differing(self, replicas: Sequence[int]) -> int:

@@ -22,9 +22,10 @@ import xxhash
 
 from firstfault.torch.checkpoints.saving import Checkpoints
 from firstfault.torch.checks import guards, own_state
+from firstfault.torch.checks.differences import OTHER_SHARD_S
 from firstfault.torch.checks.updates import Updates
 from firstfault.torch.loop import exits
-from firstfault.torch.loop.commit import OTHER_SHARD_S, CommitPoint
+from firstfault.torch.loop.commit import CommitPoint
 from firstfault.torch.loop.course import Position, name_of
 from firstfault.torch.loop.interlude import Interlude, start_up_s
 from firstfault.torch.loop.latecomers import SCRIPT_HAS_ENDED, Latecomers

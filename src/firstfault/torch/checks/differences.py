@@ -1,0 +1,89 @@
+"""What becomes of a job whose twins hold different states.
+
+| They differ | Then |
+|---|---|
+| From a majority | The odd ones take its state. What one of them has just saved is saved again |
+| With no majority, as a host's error would leave them | All go back to the checkpoint |
+| Otherwise, or again after either of those | The job is refused |
+
+State that a script does not track shows as a difference too, in a process that has taken a copy.
+A restart would lose that state in all alike, and so hide it. So none follows a copy.
+"""
+
+import time
+from collections.abc import Callable
+
+import msgspec
+
+from firstfault.rank.driver import effects
+from firstfault.torch.checkpoints.saving import Checkpoints
+from firstfault.torch.loop.course import Course
+from firstfault.torch.refusal import RefusalError
+from firstfault.torch.state import digests, snapshot
+from firstfault.torch.state.tracked import State
+from firstfault.torch.transport.runtime import Runtime
+
+MAX_HEALS_IN_A_ROW = 2
+OTHER_SHARD_S = 10.0  # for the shard that differs to end the job, with a message that names the key
+MAX_NAMED_KEYS = 3
+PARTED = "parted"  # the mark of a lineage that was given up for a difference
+
+
+class Differences:
+    def __init__(self, runtime: Runtime, checkpoints: Checkpoints) -> None:
+        self._runtime, self._checkpoints = runtime, checkpoints
+        self.has_copied = False  # this process, from a twin
+
+    def heals(self, order: effects.Differs, course: Course) -> bool:
+        runtime = self._runtime
+        if order.split or course.note_differing(order.replicas) > MAX_HEALS_IN_A_ROW:
+            return False
+        if runtime.replica in order.replicas and runtime.shard == 0:
+            runtime.say(
+                f"replica {runtime.replica} differed from its twins after {order.step} steps, "
+                "and takes their state"
+            )
+        return True
+
+    def succeeds_the_writer(self, order: effects.Differs) -> bool:
+        """If so, its save of that step is to replace the odd writer's."""
+        runtime = self._runtime
+        if is_so := runtime.driver.writes_checkpoints and min(order.replicas) < runtime.replica:
+            self._checkpoints.doubted_step = order.step
+        return is_so
+
+    def give_up(
+        self,
+        order: effects.Differs,
+        course: Course,
+        state: State,
+        is_saved: bool,
+        exchange: Callable[[bytes], list[bytes]],
+    ) -> RefusalError:
+        """`exchange` gives nothing if twins cannot be asked."""
+        own = digests.by_path(tree := state.without_buffers())
+        is_barred = self.has_copied or is_saved or course.step <= course.check_until
+        is_barred = is_barred or not order.split or not self._checkpoints.mark_once(PARTED)
+        sent = set(exchange(msgspec.msgpack.encode((own, is_barred))))
+        said = [msgspec.msgpack.decode(each, type=tuple[dict[str, bytes], bool]) for each in sent]
+        theirs = [each for each, _ in said]
+        paths = dict.fromkeys(path for each in (own, *theirs) for path in each)
+        keys = [path for path in paths if len({each.get(path) for each in theirs}) > 1]
+        keys.sort(
+            key=snapshot.dense(tree).__contains__
+        )  # a rate or a count is more often the cause
+        if not keys:
+            time.sleep(OTHER_SHARD_S)
+        more, odd = len(keys) - MAX_NAMED_KEYS, ", ".join(map(str, order.replicas))
+        named = ", ".join(keys[:MAX_NAMED_KEYS] + [f"and {more} more"] * (more > 0))
+        who = "replicas" if order.split else f"replica {odd} and the rest, again and again,"
+        what = f"{named or 'tracked state'} differs between {who} after {order.step} steps"
+        if said and not any(bars for _, bars in said) and state.reusable().keys() >= set(keys):
+            self._runtime.restart(f"{what}, and no majority says which is right")
+        saved = f". The checkpoint of step {order.step} may hold the wrong one" * is_saved
+        return RefusalError(
+            f"{what}; change shared state only from shared state, averaged gradients and "
+            "step.shared, and give what belongs to one replica to track(..., own=[...]). Give "
+            "gradients that are in no .grad to step.reduce(buffers=...). If the script does all "
+            f"that, a host is broken{saved}"
+        )
