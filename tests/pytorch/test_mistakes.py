@@ -223,5 +223,11 @@ def test_a_generator_that_keeps_what_it_never_gives_trains_on_each_item_once(job
     assert (done.status, [note["is_right"] for note in done.notes]) == (0, [True] * 8)
 
 
+@pytest.mark.xfail(strict=True, reason="no variable of its own shows what it has begun to keep")
+def test_a_generator_that_splits_only_a_later_item_is_refused(job):
+    packed = "(part for each in documents for part in each.view(-1, 8).tolist())"
+    assert job(WINDOWS, "[8, 8, 8, 16]", packed, hosts=1).status == 1
+
+
 def test_nor_is_it_refused_for_noise_of_its_own(job):
     assert job(WINDOWS, "[8, 8, 8, 9]", "counted(1)", hosts=1).status == 0

@@ -159,6 +159,11 @@ def test_with_no_twin_a_total_that_nothing_explains_is_refused_before_its_first_
     assert "skipped phases add to" in done.output
 
 
+@pytest.mark.xfail(strict=True, reason="a plain total makes the same calls")
+def test_with_no_twin_such_a_total_is_trained_to(job):
+    assert job(ADDED_UP, hosts=1).notes[-1]["step"] == 16
+
+
 def test_a_lead_that_has_sat_out_does_not_lead(job):
     done = job("""
         job.track(model, optimizer)

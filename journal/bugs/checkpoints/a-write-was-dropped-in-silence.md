@@ -9,6 +9,11 @@ another had taken over from, or whose total was behind the job's.
 
 **Fix.** A missing file is written, a run that has lost its folder fails, and the rest say why.
 
-**Limit.** A file of settings looks just like an export of the first weights, so one that exists is kept.
+**What no fix can tell.** One script writes `str(job.step)` before its loop, and another its argument. Run with 0, and again from
+step 2 with 2, both make the same calls with the same bytes. The first file must be kept, and the second replaced. Watching the
+function for tensors fails, since the bytes may be made before the call. Going by whether the script has read `job.step`
+[overwrote exports](../training/printed-step-overwrites-export.md). A lost export cannot be made again, so the file is kept. To
+say which is meant takes a new argument. `test_a_rerun_writes_its_settings_before_the_loop_but_no_first_state` has that pair, the
+second as an expected failure.
 
 **Tests.** `test_a_rerun_that_trains_nothing_claims_nothing_and_says_what_it_does_not_write`.

@@ -9,6 +9,21 @@
 **Fix.** When a replica runs its own batch again, it is refused if the generator holds another amount and the gradient is
 another. Either alone would refuse a sound script: one that keeps statistics, or one with noisy kernels.
 
-**Still open.** A lone replica repeats no batch. If the first items divide evenly, only a later patrol shows it.
+**What that missed.** A job of one replica repeats no batch, and if the first items divide evenly, only a patrol showed it.
+So a rank may now ask for a second run: in the first step of a job with one replica, and when a variable of the reader that
+was empty as it came to the stream no longer is. A variable that passes is not asked about again.
 
-**Tests.** `test_a_generator_that_keeps_a_part_of_each_item_is_refused`.
+**Options.** The sizes alone cannot decide, since every `for item in stream` still holds its last item. Comparing sizes after
+a restart would refuse late, and a stop's checkpoint has no next step to compare. Asking whenever any size changes would make
+survivors repeat a pass for each replacement whose documents vary in length. A replica's ranks must drop an attempt together,
+and a wait in their store is invisible to the rules, so the request rides on the vote unless the job is a single rank.
+
+**What failed.** By the vote, the second run is a step late. A generator that gives each item in two halves then held equal
+amounts, was not refused, and lost a half to the check itself. Taking fewer items than in the first step now counts too.
+
+**Cost.** One more pass in each loop of a one-replica job whose stream has such a reader.
+
+**Left.** A reader that begins to keep items late, where no variable of its own shows it, as in a `yield from`, is refused only
+when twins next repeat a batch.
+
+**Tests.** `test_a_generator_that_keeps_a_part_of_each_item_is_refused` and the four after it.

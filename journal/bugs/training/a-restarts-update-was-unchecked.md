@@ -12,9 +12,8 @@ job takes up those states, and if its mean agrees to 1e-4, its change and its ne
 **Options.** Saving the whole mean and applying it again is exact, but costs a gradient's size in each checkpoint. Comparing
 only norms before and after clipping needs no equal mean, but would refuse a script that divides by its tokens.
 
-**What cannot be seen.** An untracked average of the weights (loops-42) is read by nothing that is tracked. We could find
-tensors that the block changes in place, but a running mean for the log is the same, and is sound. A limit that does not bite
-in the first step is missed too.
+**What this cannot see.** [An average of the weights](an-untracked-average-began-again.md), which nothing that is tracked reads, and
+a limit that does not bite in the first step.
 
 **What the fix broke.** An independent model tester found that sparse and flat gradients were not sampled, so any two such
 means passed for equal (torch-m6). They now are.

@@ -11,7 +11,18 @@ on purpose, and is refused. So is `enumerate(job.phases(...))`, whose numbers wo
 
 **What the fix broke.** An independent model tester found that a later plain total got the difference too, and a rerun's
 shorter one was refused (torch-m5, m8). Only a total that the job has already reached is now taken for added up. So a long
-later phase still falls short.
+later phase still fell short, in 2 of 26 fresh generated loops.
 
-**Tests.** `test_totals_that_are_added_up_get_what_the_skipped_phases_had_added` and
-`test_phases_that_are_counted_from_outside_are_refused`.
+**The second fix.** After asking for 20, a script that asks for 110 may mean step 110, or 90 more steps. The calls are the same.
+But a twin that skipped nothing knows, so each rank's total now goes with its gradient, and a process that has only inferred
+its own takes that. After a full restart nobody knows. The reading that the script is seen to name is taken: the same length as
+before, a number or a length in the phase's item, a constant of the calling function, or a sum with `job.step`. If it names
+both or neither, the job is refused before that loop's first update.
+
+**Options.** Refusing every such total is simpler, but fails a sound cool-down (torch-m5). Running the skipped phases with empty
+loops would repeat their evaluations and exports.
+
+**Left.** That refusal. And a computed total that equals an unrelated constant by chance is taken for a plain one.
+
+**Tests.** `tests/loops/test_totals.py`, `test_a_replacement_takes_its_twins_total_where_its_own_was_added_up` and the two
+after it, and `test_phases_that_are_counted_from_outside_are_refused`.

@@ -49,7 +49,8 @@ def numbers(scheduler: object) -> dict[str, Any]:
     if any(issubclass(type(value), torch.nn.Module) for _, value in found):
         names = _names_behind_rates(type(scheduler))
         found = [(name, value) for name, value in found if name in names and _is_a_number(value)]
-    if _sets_rates(type(scheduler)):  # a logger's are its replica's own
+    kind: Any = type(scheduler)
+    if _sets_rates(kind):  # a logger's are its replica's own
         found = [(name, _unwrapped(value)) for name, value in found]
     return {name: v.copy() if type(v) in (list, dict) else v for name, v in found if _is_plain(v)}
 
