@@ -1,6 +1,6 @@
 # An error after a loop restarted the job for ever
 
-**Found by** an independent model tester (clients-n1).
+**Found by** an independent model tester (clients-n1, clients-n8).
 
 **How it showed.** A misspelt name after the loop gave ten full restarts under `--max-restarts=3`. So did any error after a `break`.
 

@@ -1,6 +1,6 @@
 # Phases with names were skipped twice
 
-**Found by** an independent model tester.
+**Found by** an independent model tester (clients-n9).
 
 **How it showed.** A rerun of `job.phases(TASKS[counts.done:])` trained the next task in place of the job's.
 
