@@ -75,7 +75,10 @@ def overdue(case: Case, circles: set[int]) -> Iterator[Draft]:
     # A report counts for nothing while its successor is on its way, so one look may lack it.
     in_sight = {c for c in leads if any(lead.is_all_but_proved for lead in leads[c])}
     circles = circles - (set(bundle.proving) - in_sight)
-    is_stuck = TRAINING in leads or bundle.stalled_s > case.facts.timing.settle_s
+    # The end of a dead path that trains on is still a lead, though that path has had its verdict.
+    answered = [set(each.hosts) for each in bundle.ruled if each.hosts]
+    is_open = any(set(lead.hosts) not in answered for lead in leads.get(TRAINING, ()))
+    is_stuck = is_open or bundle.stalled_s > case.facts.timing.settle_s
     is_suspected = any(lead.hosts for lead in leads.get(TRAINING, ()))
     if TRAINING in circles and is_stuck and (is_suspected or _has_begun(case)):
         ours = leads.get(TRAINING, [])
