@@ -2,6 +2,7 @@
 
 import pytest
 
+from firstfault.agent.core.contract import NoInventory
 from firstfault.wire.messages import Ask
 from tests.agent.driver import Driver
 
@@ -54,3 +55,19 @@ def test_a_wait_counts_on_after_each_stop_and_without_it(stopped_s):
         driver.block(0, suspended=False, moved_at_s=driver.blocked_at_s)
         driver.wait(10)
     assert position(driver).still_s == pytest.approx(40, abs=2)
+
+
+@pytest.mark.parametrize(
+    ("seen_s", "host_ran_s", "still_s"), [(10, 30, 40), (10, 0, 10), (1, 30, 1)]
+)
+def test_a_stillness_that_was_seen_counts_on_while_only_the_agent_is_stopped(
+    seen_s, host_ran_s, still_s
+):
+    inventory = NoInventory()
+    inventory.ran_without_agent_s = lambda _: host_ran_s
+    driver = Driver.training(inventory=inventory)
+    driver.block(0, pending=())
+    driver.wait(seen_s)
+    driver.now_s += 30
+    driver.do("tick")
+    assert position(driver).still_s == pytest.approx(still_s, abs=1)

@@ -21,7 +21,7 @@ from firstfault.agent.core.ports import Ports
 from firstfault.agent.core.probes import Prober, Purpose
 from firstfault.agent.core.process import Process
 from firstfault.agent.core.recorder import Recorder
-from firstfault.agent.core.stillness import COALESCE_S, PAST_S, Pauses, Stillness
+from firstfault.agent.core.stillness import COALESCE_S, LONG_STILL_S, PAST_S, Pauses, Stillness
 from firstfault.agent.core.supervisor import Supervisor
 from firstfault.agent.core.traffic import Traffic
 from firstfault.effects import Now
@@ -42,7 +42,6 @@ _TEXTS = {
 }
 MAX_RAISED_CHARS = 300
 MAX_RESENDING = 32
-LONG_STILL_S = 5.0
 DORMANT_S = MAX_STALL_LIMIT_S - 2 * LONG_STILL_S  # nobody looks at the start of a stillness
 MAX_MAIN_STILL_S = 3600.0
 LONG_STUCK_S = 0.6  # two time-outs in a row, which congestion alone seldom brings
@@ -64,7 +63,7 @@ class Reporter:
         self._supervisor = supervisor
         self._recorder = recorder
         self._prober = prober
-        self._ports = ports
+        self._ports, self._pauses = ports, pauses
         self._stillness = Stillness(supervisor, pauses)
         self._traffic = Traffic()
         self._timing = Timing()
@@ -192,7 +191,9 @@ class Reporter:
             self.refresh(now_s)  # coordinators that are not heard here cannot ask for that
 
     def ended(self, outage: Outage, now_s: float) -> None:
-        """A disturbance is over. It matters only if it outlasted the stall limit."""
+        """A disturbance is over. It is told only if it outlasted the stall limit."""
+        if outage.kind == "paused":
+            self._pauses.host_froze(outage.lasted_s)
         if outage.lasted_s >= self._timing.stall_limit_s and self._supervisor.current:
             self.look(now_s)
             self._stillness.note(outage)

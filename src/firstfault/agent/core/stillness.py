@@ -2,9 +2,10 @@
 
 A rank is *stalled* once it has been still for longer than is usual for it (see `rhythm`), or as
 soon as it fails or ends; *overdue* after the stall limit; *expired* after its group's time-out.
-Stillness declared in advance is added to each, and time for which the agent itself was paused never
-counts. A `ready` rank asks its donor for each step, so it is allowed at least one. The allowance
-for loading does not cover waiting for other ranks, and no allowance outlives a process.
+Stillness declared in advance is added to each. Time for which the agent itself was paused counts
+only if its host ran on, and the rank had been seen still well before. A `ready` rank asks its donor
+for each step, so it is allowed at least one. The allowance for loading does not cover waiting for
+other ranks, and no allowance outlives a process.
 
 A rank that was waiting for others was not at fault for that time. A view that takes effect at once
 ends a wait across replicas, so if the rank fails to follow it, its stillness counts from when the
@@ -35,6 +36,7 @@ MAX_PAUSES = 256
 MAX_REGROUPS = 64
 PAST_S = 1e-6  # timers aim this far past a threshold, so that rounding cannot leave it uncrossed
 OVERDUE = 2
+LONG_STILL_S = 5.0  # by then the agent looks at what a rank waits on
 
 
 class Pauses:
@@ -42,9 +44,23 @@ class Pauses:
 
     def __init__(self) -> None:
         self._spans: deque[tuple[float, float]] = deque(maxlen=MAX_PAUSES)
+        self._own: deque[tuple[float, float]] = deque(maxlen=MAX_PAUSES)  # start, and length
 
     def add(self, from_s: float, to_s: float) -> None:
         self._spans.append((from_s, to_s))
+
+    def host_froze(self, for_s: float) -> None:
+        """During the latest. The rest of that was the agent's alone."""
+        from_s, to_s = self._spans[-1]
+        if to_s - from_s > for_s:
+            self._own.append((from_s, to_s - from_s - max(0.0, for_s)))
+
+    def host_ran_s(self, since_s: float, now_s: float) -> float:
+        """Less the agent's own pauses that began before it could tell what a rank waits on."""
+        awake_s, seen_at_s = self.awake_s(since_s, now_s), since_s + LONG_STILL_S
+        if not self._own:
+            return awake_s
+        return awake_s + sum(for_s for from_s, for_s in self._own if from_s >= seen_at_s)
 
     def awake_s(self, since_s: float, now_s: float) -> float:
         awake_s = now_s - since_s
@@ -105,7 +121,7 @@ class Stillness:
                 process.stall, report = 0, report or "moving"
             state = process.state_to_tell(self.job.elastic)
             since_s = self._still_since_s(process)
-            over_s = self._pauses.awake_s(since_s, now_s) - self._allowed_s(process)
+            over_s = self._pauses.host_ran_s(since_s, now_s) - self._allowed_s(process)
             if state != "failed":
                 process.failed_after_s = 0.0
             elif process.stalled_as not in ("failed", None):  # it was seen before it gave up
@@ -153,7 +169,7 @@ class Stillness:
         return self._since_outage.has_gone_on(self._supervisor.current, self.job)
 
     def still_s(self, process: Process, now_s: float) -> float:
-        return self._pauses.awake_s(self._still_since_s(process), now_s)
+        return self._pauses.host_ran_s(self._still_since_s(process), now_s)
 
     def main_still_s(self, process: Process, now_s: float) -> float:
         at_s = process.progress.main_moved_at_s
