@@ -6,6 +6,7 @@ import signal
 import socket
 import subprocess
 import sys
+import time
 from contextlib import contextmanager
 
 import psutil
@@ -14,6 +15,7 @@ import pytest
 from firstfault.agent.core.contract import NoInventory, Wait
 from firstfault.agent.shell.inventory import HostInventory
 from firstfault.agent.shell.waits import WaitReader
+from firstfault.evidence.positions import NOT_YET_READ
 from firstfault.wire.messages import Ask
 from tests.agent.driver import Driver
 from tests.operator.staged import until
@@ -25,6 +27,7 @@ class Data(torch.utils.data.Dataset):
     def __getitem__(self, index): return open(FIFO).read()
 next(iter(torch.utils.data.DataLoader(Data(), num_workers=1, multiprocessing_context="fork")))
 """
+POOL = "import concurrent.futures as futures; (pool := futures.ThreadPoolExecutor())"
 
 
 @contextmanager
@@ -52,8 +55,20 @@ def blocked_in(statement, tmp_path, wrapper=()):
         ("fcntl.flock(os.open(LOCK, os.O_RDONLY), fcntl.LOCK_EX)", "file", "lock"),
         ("queue.Queue().get()", "thread", ""),
         (LOADER, "loader", "fifo"),
+        (POOL + ".submit(open, FIFO).result()", "file", "fifo"),
+        (POOL + ".submit(time.sleep, 600).result()", "thread", ""),
     ],
-    ids=["open", "relative", "in a folder", "read", "lock", "queue", "loader"],
+    ids=[
+        "open",
+        "relative",
+        "in a folder",
+        "read",
+        "lock",
+        "queue",
+        "loader",
+        "pool",
+        "pool hangs",
+    ],
 )
 def test_the_kernel_and_the_stack_show_what_a_process_waits_on(tmp_path, statement, on, name):
     def seen():
@@ -71,8 +86,11 @@ def test_the_kernel_and_the_stack_show_what_a_process_waits_on(tmp_path, stateme
         "import socket; socket.create_connection(('127.0.0.1', {})).sendall(bytes(1 << 26))",
         "import http.client; c = http.client.HTTPConnection('127.0.0.1', {}, timeout=600); c.request('GET', '/'); c.getresponse()",
         "import http.client; http.client.HTTPSConnection('127.0.0.1', {}).connect()",
+        "import socket;"
+        + POOL
+        + ".submit(lambda: socket.create_connection(('127.0.0.1', {})).recv(1)).result()",
     ],
-    ids=["read", "write", "with a time-out", "tls"],
+    ids=["read", "write", "with a time-out", "tls", "in a pool"],
 )
 def test_a_wait_for_a_server_is_like_one_for_a_file(tmp_path, statement):
     def seen():
@@ -108,7 +126,15 @@ def test_the_stack_of_a_stopped_process_is_read_for_each_stillness(tmp_path):
         frames = until(lambda: inventory.wait(0, 0, 1.0).stack)
         assert [frame.split()[0] for frame in frames] == ["load_batch", "<module>"]
         rank.kill()
-        assert inventory.wait(0, 0, 2.0) == Wait()  # it has moved since
+        assert inventory.wait(0, 0, time.monotonic()) == Wait()  # it has moved since
+
+
+def test_a_new_agent_says_for_a_while_that_it_has_yet_to_read_an_older_wait(monkeypatch):
+    monkeypatch.setattr("firstfault.agent.shell.background.Background.latest", lambda _: None)
+    inventory = HostInventory(lambda: {(0, 0): os.getpid()})
+    assert inventory.wait(0, 0, 0.0) == Wait(name=NOT_YET_READ)
+    monkeypatch.setattr("firstfault.agent.shell.inventory.FIRST_READ_S", 0.0)
+    assert inventory.wait(0, 0, 0.0) == Wait()
 
 
 class Sees(NoInventory):

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from firstfault.attribution.rules import examine
 from firstfault.evidence.events import Fault
-from firstfault.evidence.positions import UNWATCHED_S, NotedRecord, Resending
+from firstfault.evidence.positions import NOT_YET_READ, UNWATCHED_S, NotedRecord, Resending
 from tests.attribution.scene import LONG, Scene, dp
 
 NOTED = NotedRecord("gpu_off_bus", "Xid 79")
@@ -162,6 +162,14 @@ def test_a_rank_that_spins_within_an_undeclared_allowance_is_named():
     scene.report(0, step=9, still_s=0.0)
     edit_positions(scene, scene.report(2, still_s=60), {"allowed_s": 600.0, "blocked_on": "device"})
     assert scene.answer() == ("attributed", "h2")
+
+
+@pytest.mark.parametrize(("name", "answer"), [(NOT_YET_READ, None), ("", ("attributed", "h2"))])
+def test_a_rank_is_not_named_before_its_new_agent_has_read_what_it_waits_for(name, answer):
+    scene = Scene()
+    edit_positions(scene, scene.report(2, enqueued=2), {"blocked_name": name})
+    scene.others_wait_on_rank_2()
+    assert scene.answer() == answer
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")

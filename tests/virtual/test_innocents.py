@@ -185,3 +185,9 @@ def test_time_for_which_every_machine_stood_still_is_all_that_delays_a_verdict()
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_and_none_that_names_nobody_comes_first():
     assert len(verdicts_after_all_stood_still()) == 1
+
+
+def test_a_rank_that_waits_for_a_file_is_not_named_when_its_agent_dies():
+    faults = fault("storage_wait", "h1", at_s=3.0), blind("h1", 56, 5)
+    job, timing = {"tp": 1, "pp": 1, "dp": 2}, REAL | {"step_s": 1.0}
+    assert answers(scene(*faults, job=job, timing=timing, duration_s=66)) == [("unattributed",)]

@@ -6,7 +6,7 @@ Repeats count once, order does not matter, and only a host's latest report is us
 fenced generation is left out.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from itertools import groupby
 from operator import attrgetter
 
@@ -46,6 +46,15 @@ def is_held(position: Position, timing: Timing, share: float = 1.0) -> bool:
 def waits_beyond_its_host(position: Position) -> bool:
     is_live = position.state not in STOPPED and not position.suspended
     return is_live and position.blocked_on in ("file", "store", "loader")
+
+
+def unexcused(idle: Sequence[Position]) -> list[Position]:
+    """A wait for a file, a key or data excuses that rank, and any that may share or poll for it."""
+    if not any(map(waits_beyond_its_host, idle)):
+        return list(idle)
+    return [
+        p for p in idle if not (waits_beyond_its_host(p) or p.blocked_on == "thread" or p.polls)
+    ]
 
 
 def is_live_fault(event: Event, topology: Topology, view: View, place: int | None) -> bool:

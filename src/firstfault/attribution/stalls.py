@@ -11,13 +11,13 @@ from math import inf
 
 from firstfault.attribution.case import Case, count_hosts, name_hosts, name_op, name_ranks
 from firstfault.attribution.controls import LATEST_S, MIN_CROWD_HOSTS, UNEVEN_FACTOR
-from firstfault.attribution.facts import STOPPED, TRAINING, waits_beyond_its_host
+from firstfault.attribution.facts import STOPPED, TRAINING, unexcused, waits_beyond_its_host
 from firstfault.attribution.ports import with_dead_port
 from firstfault.attribution.recurrence import unless_recurring
 from firstfault.attribution.results import NOBODY, Draft, Lead, Need, Results
 from firstfault.attribution.verdict import FIRST_CLAIMING_RULES, Link, Proof, Trouble
 from firstfault.evidence.events import LINK_ERROR
-from firstfault.evidence.positions import Outage, Position
+from firstfault.evidence.positions import NOT_YET_READ, Outage, Position
 from firstfault.job.spec import MAX_STALL_LIMIT_S
 
 TIMED_OUT_SHARE = 0.9  # a neighbour that began to wait sooner may log the first symptom
@@ -39,7 +39,7 @@ def idle_ranks(case: Case) -> Results:
     for host, idle in by_host.items():
         if host in case.blamed or host in facts.faulted:
             continue
-        first = max(_unexcused(idle) or idle, key=lambda each: each.still_s - each.allowed_s)
+        first = max(unexcused(idle) or idle, key=lambda each: each.still_s - each.allowed_s)
         if unreachable and _may_lack_a_message(case, first, unreachable):
             continue
         if first.state == "crashed":
@@ -52,15 +52,6 @@ def idle_ranks(case: Case) -> Results:
             together.setdefault(facts.circle(first.rank), []).append(first)
     for circle, stuck in sorted(together.items()):
         yield from _judge_together(case, circle, stuck)
-
-
-def _unexcused(idle: Sequence[Position]) -> list[Position]:
-    """A wait for a file, a key or data excuses that rank, and any that may share or poll for it."""
-    if not any(map(waits_beyond_its_host, idle)):
-        return list(idle)
-    return [
-        p for p in idle if not (waits_beyond_its_host(p) or p.blocked_on == "thread" or p.polls)
-    ]
 
 
 def _may_lack_a_message(case: Case, at: Position, unreachable: set[str]) -> bool:
@@ -155,12 +146,12 @@ def _judge(case: Case, at: Position, idle: list[Position], control: Position) ->
             window_s = min(window_s, known_s)
         elif known_s >= timing.settle_s:
             limit_s = 0.0
-    if window_s < limit_s or not (waiter or facts.job.elastic):
+    if window_s < limit_s or any(map(_is_unread, idle)) or not (waiter or facts.job.elastic):
         yield Need(ages=[host])
         because = f"rank {at.rank} holds still, and waits on nobody"
         yield Lead((host,), because, lasted_s=facts.lasted_s(at, window_s))
         return
-    others = _unexcused(idle) or idle
+    others = unexcused(idle) or idle
     hung = [at, *(each for each in others if each is not at and facts.overdue(each))]
     draft = _hung(case, hung, control, window_s, limit_s)
     blocked = _blocked(case, draft, idle)
@@ -176,10 +167,14 @@ def _judge(case: Case, at: Position, idle: list[Position], control: Position) ->
         yield replace(draft, trouble="starting") if is_start_up else draft
 
 
+def _is_unread(at: Position) -> bool:
+    return at.blocked_on == "unknown" and at.blocked_name == NOT_YET_READ
+
+
 def _blocked(case: Case, hung: Draft, idle: Sequence[Position]) -> Draft | None:
     """The trouble may have begun wherever that file, key or batch should come from."""
     at = next(filter(waits_beyond_its_host, idle), None)
-    if at is None or _unexcused(idle):
+    if at is None or unexcused(idle):
         return None
     host = case.facts.host(at.rank)
     return replace(
@@ -333,7 +328,9 @@ def slow_starts(case: Case) -> Results:
         if len(hosts) > min(MIN_CROWD_HOSTS, len(facts.places) / 2):
             continue
         for host in (host for host in hosts if host not in case.blamed):
-            ours = (at for at in facts.positions_on(host) if at.rank in ranks)
+            ours = (
+                at for at in facts.positions_on(host) if at.rank in ranks and not _is_unread(at)
+            )
             waits = ((at, case.controls.waiter(at.rank)) for at in ours)
             # Only a rank that was started with it has had the same loading to do.
             timed = [(at, by) for at, by in waits if by and by.generation == at.generation]

@@ -31,6 +31,7 @@ BlockedOn = Literal[
     "thread",  # a lock, queue or thread of its own process
     "unknown",  # it computes or sleeps, or the host could not look
 ]
+NOT_YET_READ = "not yet read"  # the name of an unknown wait, while the first look is under way
 # A rank that has left its process group blocks nobody, however long it then takes.
 UNWATCHED_S = 365 * 86_400.0
 

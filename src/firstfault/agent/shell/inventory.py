@@ -1,6 +1,7 @@
 """What this machine's kernel tells of processes, of what ranks wait on, and of traffic."""
 
 import os
+import time
 from collections.abc import Callable, Mapping
 from functools import partial
 from pathlib import Path
@@ -12,9 +13,11 @@ from firstfault.agent.shell import sentry
 from firstfault.agent.shell.background import Background
 from firstfault.agent.shell.counters import CounterReader
 from firstfault.agent.shell.waits import WaitReader
+from firstfault.evidence.positions import NOT_YET_READ
 
 COMM_CHARS = 15  # the kernel keeps this much of a process's name
 READ_EVERY_S = 1.0
+FIRST_READ_S = 5.0  # one that takes longer may have hung with its rank
 
 _COUNTERS = CounterReader()
 
@@ -27,8 +30,9 @@ class HostInventory:
         host_at: Callable[[str], str | None] = lambda address: None,
     ) -> None:
         """`ranks` gives their process ids, by rank and generation. `run` is the run folder."""
-        self._ranks, self._run = ranks, run
-        self._waits: dict[int, tuple[object, Background[Wait]]] = {}  # by rank, with its stillness
+        self._ranks, self._run, self._made_at_s = ranks, run, time.monotonic()
+        # By rank, each with its stillness, and when it was first asked for.
+        self._waits: dict[int, tuple[object, float, Background[Wait]]] = {}
         self._counters = Background(partial(_COUNTERS.read, host_at), READ_EVERY_S)
 
     def ran_without_agent_s(self, since_s: float) -> float:
@@ -38,8 +42,12 @@ class HostInventory:
         if (pid := self._ranks().get((rank, generation))) is None:
             return Wait()
         if rank not in self._waits or self._waits[rank][0] != (pid, moved_at_s):
-            self._waits[rank] = (pid, moved_at_s), Background(WaitReader(pid).read, READ_EVERY_S)
-        return self._waits[rank][1].latest() or Wait()
+            reading = Background(WaitReader(pid).read, READ_EVERY_S)
+            self._waits[rank] = (pid, moved_at_s), time.monotonic(), reading
+        _, asked_at_s, reading = self._waits[rank]
+        # A stillness that is older than this agent may be overdue at the first look.
+        is_awaited = moved_at_s < self._made_at_s and time.monotonic() < asked_at_s + FIRST_READ_S
+        return reading.latest() or Wait(name=NOT_YET_READ if is_awaited else "")
 
     def counters(self, now_s: float) -> Counters | None:
         return self._counters.latest()

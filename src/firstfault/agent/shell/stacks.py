@@ -24,22 +24,24 @@ class Frame(Struct):
 
 
 class _Thread(Struct):
-    pid: int
     os_thread_id: int | None
     thread_name: str | None
     frames: list[Frame]
 
 
-def main_stack(pid: int) -> Sequence[Frame]:
-    """Innermost frame first. It blocks."""
+Stacks = dict[int, Sequence[Frame]]
+
+
+def stacks(pid: int) -> Stacks:
+    """By thread id, with the main one under `pid`, and innermost frame first. It blocks."""
     program = shutil.which("py-spy", path=sysconfig.get_path("scripts")) or "py-spy"
     command = [program, "dump", "--json", "--nonblocking", "--pid", str(pid)]
     with suppress(OSError, subprocess.TimeoutExpired, msgspec.DecodeError):
         output = subprocess.run(command, capture_output=True, timeout=READ_S).stdout
-        for thread in msgspec.json.decode(output, type=list[_Thread]):
-            if thread.thread_name == "MainThread" or thread.os_thread_id == thread.pid:
-                return thread.frames
-    return ()
+        threads = msgspec.json.decode(output, type=list[_Thread])
+        ids = (pid if each.thread_name == "MainThread" else each.os_thread_id for each in threads)
+        return {tid: each.frames for tid, each in zip(ids, threads, strict=True) if tid}
+    return {}
 
 
 def render(frames: Sequence[Frame]) -> tuple[str, ...]:

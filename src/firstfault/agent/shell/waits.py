@@ -17,7 +17,7 @@ from pathlib import Path
 import psutil
 
 from firstfault.agent.core.contract import Wait
-from firstfault.agent.shell.stacks import Frame, main_stack, render
+from firstfault.agent.shell.stacks import Frame, Stacks, render, stacks
 
 # Reading a stack takes a process. One lasts the longer time while the system call is the same.
 STACK_LASTS_S = (10.0, 60.0)
@@ -58,7 +58,7 @@ _FOR_OTHERS = (
     "multiprocessing/",
 )
 _LOADER, _OF_CUDA = "torch/utils/data/dataloader.py", "torch/cuda/"
-_OF_GROUPS = "torch/distributed/"
+_OF_GROUPS, _OF_POOLS = "torch/distributed/", "concurrent/futures/"
 
 
 class WaitReader:
@@ -66,7 +66,7 @@ class WaitReader:
 
     def __init__(self, pid: int) -> None:
         self._pid = pid
-        self._stack: tuple[float, Sequence[Frame]] = (-inf, ())  # and when it was read
+        self._stack: tuple[float, Stacks] = (-inf, {})  # and when they were read
         self._call: list[int] = []  # the number of the one that it was in then
         self._woke = (
             -1,
@@ -78,9 +78,11 @@ class WaitReader:
         pid = _behind_wrappers(self._pid)
         call = _call(pid)[:1]
         if time.monotonic() - self._stack[0] >= STACK_LASTS_S[call == self._call]:
-            self._stack, self._call = (time.monotonic(), main_stack(pid)), call
-        frames = self._stack[1]
+            self._stack, self._call = (time.monotonic(), stacks(pid)), call
+        frames = self._stack[1].get(pid, ())
         found = _in_python(pid, frames) or _for_a_server(pid, frames) or _in_the_kernel(pid)
+        if found.on == "thread" and _is_in_a_pool(frames):
+            found = _of_a_pool(self._stack[1]) or found
         unwoken_s = self._unwoken_s(pid)
         is_its_own = found.on == "unknown" and _is_in_the_script(frames)
         return Wait(found.on, found.name, render(frames), unwoken_s if is_its_own else 0.0)
@@ -138,6 +140,17 @@ def _for_a_server(pid: int, frames: Sequence[Frame]) -> Wait | None:
             if each.fd == descriptor and each.raddr:
                 return Wait("file", f"a connection to {each.raddr.ip}, port {each.raddr.port}")
     return None
+
+
+def _is_in_a_pool(frames: Sequence[Frame]) -> bool:
+    return any(_OF_POOLS in each.filename for each in frames)
+
+
+def _of_a_pool(threads: Stacks) -> Wait | None:
+    """A wait for a future is its worker's. Any other thread may have nothing to do with it."""
+    workers = (each for each in threads.items() if _is_in_a_pool(each[1]))
+    waits = (_for_a_server(tid, frames) or _in_the_kernel(tid) for tid, frames in workers)
+    return next((each for each in waits if each.on == "file"), None)
 
 
 def _memory(pid: int, address: int, size: int) -> bytes:

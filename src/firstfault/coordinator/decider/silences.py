@@ -10,7 +10,7 @@ from math import inf
 from msgspec.structs import replace
 
 from firstfault.attribution.bundle import Silence
-from firstfault.attribution.facts import is_held
+from firstfault.attribution.facts import is_held, unexcused
 from firstfault.coordinator.decider.dates import Dates
 from firstfault.coordinator.decider.open_evidence import OpenEvidence
 from firstfault.effects import Now
@@ -108,7 +108,7 @@ class Silences:
             if each.state == "running" and is_held(each, timing)
             if not each.pending or each.view < view.regroup <= report.view  # it did not follow
         ]
-        if not idle:
+        if not (idle := unexcused(idle)):
             return silence
         return replace(
             silence,
