@@ -59,6 +59,16 @@ def obey(when, n=None):
             raise RuntimeError(order["text"])
         elif order["do"] == "read":
             open(order["path"]).read()
+        elif order["do"] == "download":  # from a server that accepts, and never answers
+            import socket
+            from concurrent.futures import ThreadPoolExecutor
+            from http.client import HTTPConnection
+
+            server = socket.create_server(("127.0.0.1", 0))
+            (client := HTTPConnection(*server.getsockname(), timeout=600)).request("GET", "/")
+            if order["in_a_pool"]:
+                ThreadPoolExecutor().submit(client.getresponse).result()
+            client.getresponse()
         elif order["do"] == "lock":  # the ranks of a host take turns at a local cache
             time.sleep(0 if rank == order.get("hangs") else 0.2)
             with open(f"{root}/{host}/cache.lock", "w") as lock:
