@@ -191,3 +191,10 @@ def test_a_rank_that_waits_for_a_file_is_not_named_when_its_agent_dies():
     faults = fault("storage_wait", "h1", at_s=3.0), blind("h1", 56, 5)
     job, timing = {"tp": 1, "pp": 1, "dp": 2}, REAL | {"step_s": 1.0}
     assert answers(scene(*faults, job=job, timing=timing, duration_s=66)) == [("unattributed",)]
+
+
+@pytest.mark.parametrize(("elastic", "pp", "dp"), [(True, 2, 2), (False, 1, 3)])
+def test_a_dead_path_to_a_blind_host_has_both_ends_named_in_a_short_time_out(elastic, pp, dp):
+    faults = blind("h1", 0.1, 100), fault("path_blackhole", "h0", "h1", at_s=3.0)
+    job = {"tp": 1, "pp": pp, "dp": dp, "elastic": elastic, "coordinators": 1}
+    assert answers(scene(*faults, job=job)) == [("ambiguous", "h0", "h1")]

@@ -13,6 +13,7 @@ from math import inf
 
 from firstfault.attribution.bundle import rules_out_a_cut
 from firstfault.attribution.facts import Facts
+from firstfault.attribution.verdict import FIRST_CLAIMING_RULES
 from firstfault.evidence.positions import REFUSAL_GAP_S, Position, Probe
 from firstfault.job import channels
 
@@ -151,7 +152,20 @@ class Reach:
         open_s = min(
             (self.open_s(host, peer) for peer in peers if not self.is_mute(peer)), default=inf
         )
-        return facts.is_older or rules_out_a_cut(open_s, waiter.still_s - waiter.usual_s)
+        is_open = rules_out_a_cut(open_s, waiter.still_s - waiter.usual_s)
+        return facts.is_older or (is_open and not self._refusal_may_be_older(waiter))
+
+    def _refusal_may_be_older(self, waiter: Position) -> bool:
+        """Whether a member's refusal of its probes may be from before a cut that began its wait."""
+        facts = self._facts
+        if waiter.still_s > REFUSAL_GAP_S + facts.timing.settle_s:
+            return False
+        probes = facts.snapshots[facts.host(waiter.rank)].probes
+        refusing = {probe.host for probe in probes if probe.result == "refused"}
+        members = facts.hosts(channels.members(waiter.pending[0].channel)) if refusing else ()
+        return facts.bundle.rules_version > FIRST_CLAIMING_RULES and not refusing.isdisjoint(
+            members
+        )
 
     def between(self, one: str, other: str) -> Iterator[tuple[str, Probe]]:
         """The results on this path, each with its prober."""
