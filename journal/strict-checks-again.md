@@ -24,3 +24,21 @@ stop the 60 s clock. One always comes at 48.5 s, so "none late" said nothing. An
 
 `everything` seed 610910052 went "73 s without its verdict". Its error was armed while a dark rack held the only replica still, and the
 restart disarmed it, so no rank ever raised. Such an error is no longer timed, if the job had stood for a step before and until that plan.
+
+## A second pass
+
+That excuse inferred that no rank had raised. The simulator now records when a rank meets a job-wide cause, and the clock runs from
+the first that does. This replaced the excuse, and also the two steps and the end of any other fault that such a cause had been given.
+None of the 48 regressions with such a cause became late.
+
+| What had been eased | Now | What that showed |
+|---|---|---|
+| A `blocked` swap may wait for the time-out | Put back | It waits 102 s with a time-out of 150 s. It is an expected failure |
+| A host that ever had wrong numbers may stay aside | One that slipped only once may not | Nothing |
+| A host whose fault lasts may stay aside | Kept. The older check allowed that too | |
+| A rollback is allowed from `max_hold_s` | Every outage of the older check must again pass with none. Where it is longer than that setting, the drawn job raises the setting | |
+| Dead paths to two peers make a host flaky | Put back, and then kept after all | The older check called a host innocent whose link had failed eight times. That is how `test_lossy_links.py` models a bad link |
+| A scene's `all_reduce` is familiar | Put back | Three tests had leaned on it, and now say so. Two against one in a new operation is an expected failure |
+| A port's test got counters, and two cases went from one host to two | The older forms are back beside them | They still fail, and are expected failures |
+| The only host that trains need not be named | It is asked for again | An expected failure |
+| A plan may come 4 s after its verdict | Kept. Both bounds are tighter than the one that they replaced | |

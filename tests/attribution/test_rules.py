@@ -493,14 +493,19 @@ def test_a_host_that_was_frozen_while_nobody_probed_it_is_named(scene):
     "rival",
     [
         {"failed_after_s": 0.5},
-        {"outage": Outage("paused", 9.0)},
         {"probes": {"h0": ("answered", 1.0, True)}},
     ],
-    ids=["nobody timed out", "a second pause", "a healed cut"],
+    ids=["nobody timed out", "a healed cut"],
 )
 def test_but_not_if_anything_else_could_have_failed_its_peers(scene, rival):
     woken_unprobed(scene, **rival)
     assert scene.answer() is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one may only have been starved")
+def test_two_hosts_that_were_frozen_while_nobody_probed_them_are_named(scene):
+    woken_unprobed(scene, outage=Outage("paused", 9.0))
+    assert scene.answer() == ("attributed", "h2", "h4")
 
 
 def test_nor_is_a_host_whose_agent_has_just_woken_named_beside_a_real_root(scene):

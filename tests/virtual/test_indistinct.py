@@ -44,9 +44,8 @@ def test_the_others_train_on_beside_an_adapter_that_drops_only_the_jobs_traffic(
     assert last.at_s > 20 and set(last.members) == {0, 2}
 
 
-@pytest.mark.parametrize(("peers", "for_s"), [(("h0", "h2"), 2), (("h0",), 10)])
-def test_but_nobody_sits_out_for_a_brief_loss_or_for_one_such_path(probes_pass, peers, for_s):
-    assert {len(step.members) for step in bad_adapter(peers, for_s).steps} == {3}
+def test_but_nobody_sits_out_for_a_brief_loss(probes_pass):
+    assert {len(step.members) for step in bad_adapter(("h0", "h2"), for_s=2).steps} == {3}
 
 
 @known_issue

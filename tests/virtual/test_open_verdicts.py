@@ -10,7 +10,7 @@ from firstfault.sim.history import Reported
 from firstfault.sim.virtual.run import run
 from tests.virtual.scenes import fault, outcome_of, scene
 from tests.virtual.starving import KINDS, starved
-from tests.virtual.test_indistinct import probes_pass  # noqa: F401
+from tests.virtual.test_indistinct import bad_adapter, probes_pass  # noqa: F401
 from tests.virtual.test_innocents import REAL, answers
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
@@ -58,3 +58,8 @@ def test_status_does_not_say_training_two_steps_into_a_hang_in_the_first_round()
     seen = played(fault("gpu_hang", "h1", at_s=0.1), job=job, timing=timing, duration_s=12)
     late = (each for each in seen.history.of(Reported) if each.at_s - seen.zero_s > 5)
     assert "training" not in {each.condition for each in late}
+
+
+@pytest.mark.usefixtures("probes_pass")
+def test_the_others_train_on_beside_one_path_that_drops_only_the_jobs_traffic():
+    assert bad_adapter(("h0",), for_s=30).steps[-1].at_s > 20

@@ -1,0 +1,47 @@
+# Open verdicts, and whether any rule could do better
+
+**Found by.** The developers and the fuzzer (K25, K36, K42 to K46, K53, K59 to K63, K69, K74).
+
+**How it showed.** Each is a late or inexact answer in the README's known issues. Most were said to leave the same evidence
+as a sound run, and nobody had run the two. Of those that we then tried, [the blind end of a
+path](the-blind-end-of-a-dead-path.md), [a download](a-stalled-download.md) and [a stalled
+agent](a-hang-and-a-stalled-agent.md) turned out to have fixes.
+
+## Shown with two runs
+
+In each pair every agent ends with the same positions, waits, stillness and failed probes, a minute after the fault. The first
+seven are in `tests/virtual/test_same_evidence.py`.
+
+| One run | The other |
+|---|---|
+| A GPU dies with no record as it waits for a hung rank | It does not die |
+| A rank would enter a wrong operation, behind a hung stage | It would not |
+| A rank hangs in a declared pause that all share | It does not hang |
+| Every rank hangs at one point | They pause there, undeclared. So either the hang gets no verdict, or the healthy job gets one |
+| A pass of 55 s hangs | It takes a fifth longer |
+| A blind stage hangs | Its neighbour's GPU dies |
+| A rank hangs, and all other hosts are blind | They all pause |
+| A rank polls a hung device (`tests/agent/test_waits.py`) | It polls for a file |
+
+## Open, with an argument but no pair
+
+| Case | Why it stays | Expected failure |
+|---|---|---|
+| A hang behind a storage stall | We tried a pair, and it differed: the simulator's hung rank stops showing its wait for the file. But so does a rank whose agent may not read its calls, or one that polls, so naming it would name those | `test_regressions.py` |
+| A hang that spins, in an allowance or beside a busy thread | A long kernel or a compilation spins too. It takes a reading of the device's progress, which the agent does not have | `test_scope.py`, `test_waits.py` |
+| Three hosts hang in one step | Not tried. They are taken for one bad batch | `test_indistinct.py` |
+| A fabric drops flows that no probe or TCP counter shows | The receiver is stuck in a receive that its peer finished, as with a dead GPU. It takes a probe on the job's own transport | `test_open_verdicts.py` |
+| One host's mount is stuck | A file that is slow for everyone reads the same if one rank opens it. It takes trying that path from another host | `test_open_verdicts.py` (2) |
+| A spare is cut off just before its plan | Its next heartbeat is not yet due. Waiting for one would delay every plan, and only move the window | `test_open_verdicts.py` |
+| `status` says `training` early in a hang | Until a round has been seen, the only measure of a pass is the step that the site configured. In our run it said `training` for 6 s, and then `quiet` | `test_open_verdicts.py` |
+| A hang under `python -S`, or outside the dispatcher | No rank shows an operation, so all look idle at one point | `test_indistinct.py`, all twins |
+
+## A starved machine
+
+Agents that run a twentieth of the time, in sleeps of up to 6 s, did not name a hung host within 280 s of virtual time. With their
+sentries running they now name it after 54 s. If the sentry is starved too, nothing on that host shows that its ranks ran, and
+counting the time would name sound hosts after a pause of the whole machine. Coordinators that are starved alike are also late,
+and we did not work on that. Both are expected failures in `test_open_verdicts.py`.
+
+Starved seed 3072 names a host whose agent slept through a 6 s time-out before it had started its ranks. A host that froze at that
+moment has run exactly the same instructions.
