@@ -57,7 +57,9 @@ INCIDENTS = KINDS | {
 
 
 def with_addition(kind, add, seed):
-    if add is an_earlier_launch and kind.startswith(("a_launch_", "a_container_")):
+    if add in (an_earlier_launch, an_earlier_preemption) and kind.startswith(
+        ("a_launch_", "a_container_")
+    ):
         add = nothing  # it ends as every launcher begins, and in these some never do
     job = Job(seed)
     steps = add(job)
@@ -113,6 +115,19 @@ def an_earlier_launch(job):
     job.raises(job.other, job.ranks(job.other)[0], (ECC, "IndexError: 4")[job.seed % 2])
     job.exits(job.other, 1)
     job.lose_a_peer(job.but(job.other))
+    job.wait(15)
+    job.pids += 1000 * (job.seed % 3)
+    _launch(job)
+    yield
+
+
+@addition
+def an_earlier_preemption(job):
+    _launch(job)
+    job.train(nccl=False)
+    for host in job.hosts:
+        said = "Received 15 death signal, shutting down workers"
+        job.say(host, f"W{job.now:%m%d %T}.100000 6 api.py:704] {said}")
     job.wait(15)
     job.pids += 1000 * (job.seed % 3)
     _launch(job)

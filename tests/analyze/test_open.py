@@ -5,7 +5,7 @@ import json
 import pytest
 
 from firstfault.analyze.report import analyze
-from tests.analyze.collected import HOSTS, nccl, raised, timed_out, torchrun, xid
+from tests.analyze.collected import HOSTS, raised, timed_out, torchrun, xid
 from tests.analyze.outright import KINDS, Job
 from tests.analyze.test_dumps import SHAPE, call, named
 from tests.analyze.test_innocents import BROKEN, SOUND, judged, logs, lost_a_peer
@@ -46,7 +46,7 @@ def test_a_gpu_that_dies_in_a_send_is_told_from_the_other_end(tmp_path):
     assert named(tmp_path) == ("attributed", {4})
 
 
-@is_open("one report does not show which version is the odd one")
+@is_open("its numbers are of a group whose members no file gives")
 def test_an_odd_version_that_only_another_host_reports(tmp_path):
     KINDS["one_host_has_another_nccl"](job := Job(0))
     assert job.one in analyze(job.write(tmp_path)).verdict.hosts
@@ -82,14 +82,7 @@ def test_an_earlier_run_that_no_line_marks_off(tmp_path):
     assert judged(tmp_path, files)[0] != "attributed"
 
 
-@is_open("hosts whose logs stop together share the verdict")
-def test_a_host_that_has_yet_to_time_out_beside_one_that_its_peers_lost(tmp_path):
-    said = "NCCL WARN socketStartConnect: Connect to 10.9.0.3<4> failed : No route to host"
-    outcome, hosts = judged(tmp_path, logs({0: [], 2: []}, lambda place: [nccl(place, 0, said)]))
-    assert outcome != "attributed" or hosts == (BROKEN,)
-
-
-@is_open("a sample of training data has the same form")
-def test_a_record_in_a_row_of_json_whose_key_is_content(tmp_path):
-    row = json.dumps({"level": "error", "content": xid()})
-    assert judged(tmp_path, logs({}) | {f"{BROKEN}/dmesg": [row]})[1] == (BROKEN,)
+@is_open("a sample of training data has the very same form")
+def test_a_record_in_a_row_of_json_with_no_level(tmp_path):
+    row = json.dumps({"content": xid()})
+    assert judged(tmp_path, logs({}) | {f"{BROKEN}/out.log": [row]})[1] == (BROKEN,)

@@ -11,10 +11,12 @@
     names                             the hosts' names, and which host each file is from
     identities, layout, jobfile       the process that each line is of, and each rank's host
     renumbering                       the ranks that a host had only in an earlier start
+    kinds                             whether a line is a host's trouble or a process's
+    starts, lives, clocks             which start each line is of, once for all rules
 
 The rest turns that into the facts that a live job's agents would have reported:
 
-    stories, clocks, lives            how each process ended, and which errors are past
+    stories                           how each process ended
     giving_up                         the words of a process that may only have waited
     lateness                          the times of one
     gaps                              whose silence shows nothing

@@ -5,7 +5,7 @@ when it stopped, and no word to the contrary from the accused.
 """
 
 import re
-from collections.abc import Collection, Sequence
+from collections.abc import Collection
 
 from firstfault.analyze.faults import may_be_a_wait
 from firstfault.analyze.identities import Line
@@ -15,8 +15,8 @@ _OF_A_NEW_CONNECTION = re.compile(r"[Cc]onnect (?:to |\[)")
 
 
 class Accusers:
-    def __init__(self, stories: Stories, lines: Sequence[Line]) -> None:
-        self._stories, self._lines = stories, lines
+    def __init__(self, stories: Stories) -> None:
+        self._stories, self._lines = stories, stories.starts.lines
         told = stories.all.values()
         self._failures = [x for story in told for x in story.lines if "peer" in x.fields]
         self._connects = [x for x in self._failures if _OF_A_NEW_CONNECTION.search(x.note.text)]

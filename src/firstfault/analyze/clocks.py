@@ -25,8 +25,7 @@ class Clocks:
         usual = Counter(line.number("step") for line, _ in dated).most_common(1)
         alike = {x.who.host: stamp for x, stamp in dated if x.number("step") == usual[0][0]}
         self._origin, self._marks = self.last_step_at, _marks(alike, self.last_step_at)
-        self._ran_again: set[str] = set()
-        self._failed_once: set[str] = set()
+        self._behind: set[str] = set()  # hosts
 
     def line_up(self, waits: Mapping[str, Stamp]) -> None:
         """Takes when each host began the wait that timed out, for those that date no step."""
@@ -83,19 +82,33 @@ class Clocks:
             if line.who.host and line.log.path not in stepping:
                 by_file[line.who.host, line.log.path].append(line)
         found: set[Line] = set()
+        failed_once: dict[str, Stamp] = {}
+        ran_again: dict[str, tuple[Stamp, Stamp]] = {}  # the ends of its last two runs
         for (host, _), lines in by_file.items():
             dated = [(x, x.stamp) for x in lines if x.stamp and _is_of_a_run(x)]
             exits = [(x, at) for x, at in dated if x.note.is_exit and "local_rank" in x.fields]
-            ended = [x for x, at in exits if dated[-1][1].since(at) > CLOCK_SLACK_S]
-            end = max((line.note.last for line in ended), default=0)
+            ended = [(x, at) for x, at in exits if dated[-1][1].since(at) > CLOCK_SLACK_S]
+            end = max((line.note.last for line, _ in ended), default=0)
             found.update(line for line in lines if line.note.last <= end)
-            if exits:
-                (self._ran_again if ended else self._failed_once).add(host)
+            if ended:
+                ran_again[host] = ended[-1][1], dated[-1][1]
+            elif exits:
+                failed_once[host] = exits[-1][1]
+        if ran_again:
+            before, last = map(stamps.middle, zip(*ran_again.values(), strict=True))
+            self._behind = {
+                host
+                for host, at in failed_once.items()
+                if at.since(before) <= TEARDOWN_S or abs(at.since(last)) > TEARDOWN_S
+            }.difference(ran_again)
         return found
 
-    def may_be_of_an_earlier_run(self, host: str) -> bool:
-        """Whether its file shows one failure, where other hosts' show a later run too."""
-        return bool(self._ran_again) and host in self._failed_once - self._ran_again
+    def may_be_of_an_earlier_run(self, line: Line) -> bool:
+        """Whether its file shows one failure, where other hosts' show a later run too.
+
+        Not if its date fits only the later one, as a replacement's does.
+        """
+        return line.who.host in self._behind and not line.log.is_a_kernels
 
     def _before_last_step(self, errors: Sequence[Line]) -> set[Line]:
         early = {line for line in errors if self._is_early(line)}

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from firstfault.analyze.accusers import Accusers
 from firstfault.analyze.evidence import Evidence
 from firstfault.analyze.identities import Identities
+from firstfault.analyze.layout import UNNAMED
 from firstfault.analyze.log_positions import quiet_hosts
 from firstfault.analyze.records import Record
 from firstfault.attribution.case import MAX_AMBIGUOUS_HOSTS, count_hosts, name_hosts
@@ -66,7 +67,7 @@ class _Doubts:
     def __init__(self, evidence: Evidence, identities: Identities) -> None:
         self._stories, self._cited, self._identities = evidence.stories, evidence.faults, identities
         self._storage = {r.host: r for r in evidence.noted if r.line.kind == "storage_lost"}
-        self._unanswered = [r for r in evidence.noted if r.line in self._stories.maybe_past]
+        self._unanswered = [r for r in evidence.noted if r.line in self._stories.starts.unanswered]
         self._hosts_with: dict[str, set[str]] = defaultdict(set)  # by kind
         for record in evidence.faults.values():
             self._hosts_with[record.line.kind].add(record.host)
@@ -109,13 +110,13 @@ class _Doubts:
 
     def _waited_for(self, hosts: Sequence[str]) -> Iterator[_Doubt]:
         """A lead that may have ended a wait points as much at a host whose log just stops."""
-        quiet = tuple(host for host in quiet_hosts(self._stories) if host not in hosts)
-        if quiet and Accusers(self._stories, self._identities.lines).gave_up(hosts):
+        quiet = tuple(x for x in quiet_hosts(self._stories, in_any_file=True) if x not in hosts)
+        if quiet and Accusers(self._stories).gave_up(hosts):
             because = f"it may have waited for {name_hosts(quiet)}, which said nothing"
             yield _Doubt("ambiguous", because, "Read the last lines of each.", quiet)
 
     def _not_shown_by_others(self, finding: Finding) -> Iterator[_Doubt]:
-        accusers = Accusers(self._stories, self._identities.lines)
+        accusers = Accusers(self._stories)
         if line := accusers.shared_address():
             yield _Doubt(
                 "unattributed",
@@ -150,11 +151,13 @@ class _Doubts:
         identities, layout = self._identities, self._stories.layout
         ranks = (rank for host in hosts for rank in layout.ranks_on(host))
         others = {host for rank in ranks for host in identities.contested.get(rank, ())}
-        is_stale = any(map(self._stories.may_have_been_replaced, hosts))
-        if is_stale:
+        is_stale = any(map(self._stories.starts.may_lack, hosts))
+        # Whichever hosts have no known place may have had the ranks that no file places.
+        if is_stale or any(host.startswith(UNNAMED) for host in hosts):
             others |= set(identities.names.hosts) - layout.by_host.keys() - identities.left_behind
         # A host that moved keeps the files of the ranks that it had, and so seems to have more.
-        if is_stale or identities.contested or (self._stories.was_restarted and layout.is_uneven):
+        has_moved = self._stories.starts.are_several and layout.is_uneven
+        if is_stale or identities.contested or has_moved:
             yield _Doubt(
                 "ambiguous",
                 "the files hold several starts of the job that cannot be told apart",

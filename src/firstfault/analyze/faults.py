@@ -74,6 +74,8 @@ def select(
     weighed += _odd_networks(stories)
     if odd := outright.odd_versions(stories, weighed):
         return odd, []
+    if leads := outright.mismatched(stories, weighed):
+        return [], leads
     # A file that no host can be found for must not keep the rest from naming one.
     if any(story.who.rank is not None or story.exits for story in stories.all.values()):
         weighed = [r for r in weighed if r.rank is not None or not r.host.startswith(UNNAMED)]
@@ -304,7 +306,7 @@ def _grade_error(stories: Stories, story: Story, error: Line, ran_out: bool) -> 
     if error.note.of_a_thread or (story.joined_after(error) and not story.failing_exit):
         return "plausible"
     host = story.who.host
-    if stories.clocks.may_be_of_an_earlier_run(host):
+    if stories.starts.is_unsure(error):
         return "doubtful"
     if may_be_a_wait(stories, error) or (
         _may_be_noise(stories, host, error) and _has_a_rival(stories, host)

@@ -80,13 +80,15 @@ class Endings:
         )
 
 
-def quiet_hosts(stories: Stories, heard_from: Collection[int] = ()) -> list[str]:
+def quiet_hosts(
+    stories: Stories, heard_from: Collection[int] = (), *, in_any_file: bool = False
+) -> list[str]:
     """Those whose logs all stop at the job's last step, unless that is most hosts."""
     layout, silent = stories.layout, []
-    # In a file that hosts share, a host with nothing to say looks the same.
+    # In a file that hosts share, a host with nothing to say looks the same. It is a lead only.
     sharers = Counter(log.path for logs in stories.job_logs.values() for log in logs)
     for host, logs in sorted(stories.job_logs.items()):
-        if all(sharers[log.path] > 1 for log in logs):
+        if not in_any_file and all(sharers[log.path] > 1 for log in logs):
             continue
         told = [stories.of_rank.get(rank) for rank in layout.ranks_on(host)]
         quiet = all(story and story.logs for story in told) and not any(

@@ -114,6 +114,7 @@ class _Condenser:
         self.last_frame = -sys.maxsize
         self.section = NOBODY  # in a file that was joined from several
         self._ras = ras.Report()
+        self._launched: dict[object, int] = {}  # the line of each label's latest launch
         self._last_report = ""  # of a failure, by torchrun
         self._whos: dict[tuple[object, ...], Who] = {}
         self._paces: dict[object, _Pace] = {}
@@ -193,6 +194,8 @@ class _Condenser:
             self.restarts.failed(number, reading, is_exit)
         elif kind in ("started", "launched"):
             self.restarts.started(number, label, reading)
+            if kind == "launched":
+                self._launched[voice] = number
             if kind == "launched" and self._follows_a_run(line):
                 reading = Reading(reading.role, kind, fields | {"again": 1})
             depends_on_others = True
@@ -205,7 +208,7 @@ class _Condenser:
         note.reading, note.of_a_thread = reading, bool(heading)
         if is_exit and "local_rank" in fields and not depends_on_others:
             self._last_report = line
-        if depends_on_others or heading:
+        if depends_on_others or heading or _is_an_order_to_stop(note):
             return None
 
         def again(number: int, line: str) -> bool:
@@ -231,6 +234,8 @@ class _Condenser:
             note.first, note.repeats = number, 1
         elif is_error and self._paces.get(voice, self._anyone).lines[-1] > last:
             note.first = number  # the job moved on since, so this is no mere repeat
+        elif last < self._launched.get(voice, 0) and _is_an_order_to_stop(note):
+            note.first = number
         note.text, note.last = line, number
         note.traced = is_error and number - self.last_frame <= CONTINUED_WITHIN_LINES
 
@@ -370,6 +375,10 @@ def condense(lines: Iterable[str], log: Log, classifier: Classifier, labels: Lab
         _date_by_later_lines(log.notes, enumerate(tail, number - len(tail) + 1), labels)
         log.ended = next(filter(None, map(stamps.wall, reversed(tail))), None)
         log.lines, log.last_uptime_s = number, stamps.uptime_s(line)
+
+
+def _is_an_order_to_stop(note: Note) -> bool:
+    return note.reading.kind == "sigterm" and not note.is_exit
 
 
 def _is_kept(reading: Reading) -> bool:

@@ -45,6 +45,22 @@ def odd_versions(stories: Stories, faults: Sequence[Record]) -> list[Record]:
     return [_record(record.host, record.line, record.rank) for record in odd]
 
 
+def mismatched(stories: Stories, faults: Sequence[Record]) -> list[Record]:
+    """The leads, if too few hosts report a mismatch to show which version is the odd one."""
+    told = [record for record in faults if record.line.kind == "version_mismatch"]
+    leads = {host: record.line for record in told for host in _ends_of_a_mismatch(stories, record)}
+    are_few = 2 * len({record.host for record in told}) <= len(stories.hosts)
+    return [_record(host, line) for host, line in leads.items() if are_few]
+
+
+def _ends_of_a_mismatch(stories: Stories, record: Record) -> list[str]:
+    """A report names one rank of each version, by its number in a group that may be the job."""
+    layout, line = stories.layout, record.line
+    ranks = [line.text(name) for name in ("member", "other_member")]
+    hosts = [layout.host(int(x)) for x in ranks if 0 < len(x) < 10 and int(x) < layout.ranks]
+    return hosts if len(set(hosts)) == 2 and hosts[0] == record.host else []
+
+
 def _launches(stories: Stories) -> Said | None:
     """A host that went on to run was launched after all, and one that timed out was not evicted."""
     stepped = any(story.steps for story in stories.all.values())

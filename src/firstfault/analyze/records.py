@@ -123,7 +123,9 @@ def placed(
     timely = (x for x in rows if span is None or x.stamp is None or span.holds(x.stamp))
     ours, unplaced = [], [Record(line.who.host, line, "doubtful") for line in timely]
     for record in records:
-        is_unplaced = stories.layout.may_leave_out(record.host) or record.line in stories.maybe_past
+        is_unplaced = stories.layout.may_leave_out(record.host) or stories.starts.is_unsure(
+            record.line
+        )
         if not is_unplaced or record.line.kind == "storage_lost":
             ours.append(record)
         elif record.line.role == "hardware" and record.grade != "shifted" and not record.ended:

@@ -109,7 +109,9 @@ def _raised_unseen(stories: Stories, raised: Sequence[Record], known: set[str]) 
             continue
         for story in here:
             exited = story.failing_exit
-            if exited and exited.note.traced and (exited.number("exit_code") or 0) > 0:
+            if exited is None or stories.starts.is_unsure(exited):
+                continue
+            if exited.note.traced and (exited.number("exit_code") or 0) > 0:
                 line = structs.replace(exited, role="software", kind="exited")
                 if writers[line.log.path] == 1:  # or else the traceback may be another host's
                     yield Record(host, line, "firm", story.who.rank)

@@ -13,23 +13,18 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from firstfault.analyze import giving_up, lives, paths
-from firstfault.analyze.clocks import Clocks
+from firstfault.analyze import giving_up, paths
 from firstfault.analyze.identities import Identities, Line
+from firstfault.analyze.kinds import is_record, is_trouble
 from firstfault.analyze.layout import UNNAMED
 from firstfault.analyze.logfile import RIDDEN_OUT_STEPS, Log
+from firstfault.analyze.starts import Starts
 from firstfault.analyze.who import NOBODY, Who
-from firstfault.evidence.logs.stamps import CLOCK_SLACK_S, Stamp
+from firstfault.evidence.logs.stamps import Stamp
 
 TIMED_OUT = frozenset(("collective_timeout", "barrier_timeout", "stall_warning", "peer_lost"))
 BLOCKED = TIMED_OUT | {"pg_status", "remote_closed", "remote_error", "ranks_failed"}
 NOTICED = BLOCKED | {"dump_signal", "store_lost", "sigterm", "ib_flushed"}
-# These describe the host, even when a rank prints them.
-_OF_THE_HOST = frozenset(
-    {"port_down", "port_up", "gid_changed", "driver_load", "oom_kill", "gpu_cleanup"}
-    | {"drive_error", "other_device_error", "boot", "boot_report"}
-    | {"storage_lost", "storage_back", "storage_error"}
-)
 # What a program that watches the whole job says of a node. `outright` weighs these.
 _STATEMENTS = frozenset(
     {"launch_failed", "ssh_failed", "evicted", "ras_missing", "ras_behind"}
@@ -39,7 +34,6 @@ _OF_THE_LAUNCHER = frozenset(("cancelled", "launcher_summary", "node_slow", "unk
 _FAILING_EXITS = frozenset(("worker_exit", "abort"))  # a victim's, or the sequel to an own error
 _OF_GIVING_UP = frozenset(("own_watchdog", "word_of_a_wait"))
 _LOOPBACK = re.compile(r"localhost|127\.|::1$")
-_KERNELS = ("process", "xid", "pci")  # fields that a process does not print of its own crash
 
 
 @dataclass(slots=True)
@@ -135,30 +129,20 @@ class Stories:
         self.unplaced: list[Line] = []  # errors of no known host or rank
         self.statements: list[Line] = []
         self.stages = 1  # of the pipeline, if a log says
-        self._stamps: dict[str, list[Stamp]] = defaultdict(list)  # by host
         self._by_address: dict[str, set[str]] = defaultdict(set)
         # The first order to stop, by path and host. The scheduler's is for every host.
         self._stopped: dict[tuple[str, str], Line] = {}
         self._unsigned: dict[str, list[Line]] = defaultdict(list)  # by path
         for line in identities.lines:
             self._learn(line)
-        self.clocks = Clocks(filter(None, (story.progress for story in self.all.values())))
-        errors = [x for x in identities.lines if x.role != "benign" or x.kind in _OF_THE_HOST]
-        errors = [line for line in errors if not _lists_itself(line)]
-        past = lives.outlived(identities.lines, self.layout)
-        # With no step since, a broken device may be why each later start failed too.
-        has_stepped = any(x.kind == "progress" and x not in past for x in identities.lines)
-        self.maybe_past = set() if has_stepped else set(filter(_is_record, past))
-        self._outlived = self.clocks.outlived(
-            [x for x in errors if not (_is_record(x) and x.stamp)]
-        )
-        self._outlived |= past - self.maybe_past
-        self._outlived.update(x for x in errors if x.who.host in identities.left_behind)
-        self.was_restarted = any(log.earlier_runs_end for log in logs) or any(
-            x in self._outlived or lives.is_stepped_past(x) or lives.came_again(x)
-            for x in errors
-            if x.note.is_exit
-        )
+        self.starts = starts = Starts(logs, identities)
+        self.clocks = starts.clocks
+        for line in starts.lines:
+            self._learn_of_the_last_start(line)
+        for line in identities.lines:
+            if line in starts.earlier and is_trouble(line) and line.kind not in _STATEMENTS:
+                self._story(line.who).survived += line.note.repeats
+        errors = list(filter(is_trouble, starts.lines))
         failed = {x.log.path for x in errors if x.note.is_exit and not self._follows_a_stop(x)}
         # No process had failed when these orders came, so the job was stopped from outside.
         self._from_outside = {
@@ -185,9 +169,8 @@ class Stories:
         for host, here in self.on_host.items():
             _share_unsigned_waits(here, len(self.layout.ranks_on(host)))
         self._words_of_waits: dict[str, list[Line]] = defaultdict(list)  # by host
-        for line in _told_of_giving_up(identities.lines):
-            is_past = line in self._outlived or self._is_stepped_past(line)
-            if not (is_past or self._follows_a_stop(line)):
+        for line in _told_of_giving_up(starts.lines):
+            if not (self._is_stepped_past(line) or self._follows_a_stop(line)):
                 self._words_of_waits[line.who.host].append(line)
         self.clocks.line_up(self._waits_began())
         self.is_comparable = self.clocks.comparable(
@@ -225,15 +208,6 @@ class Stories:
             story.joined or story.steps or any(x.kind != "start_failed" for x in story.lines)
             for story in others
         )
-
-    def may_have_been_replaced(self, host: str) -> bool:
-        """Whether the job was started again, and all that this host dates is from before that."""
-        last_step, dated = self.clocks.last_step_at, self._stamps.get(host)
-        if not (self.was_restarted and last_step and dated):
-            return False
-        if any(log.earlier_runs_end for log in self.job_logs.get(host, ())):
-            return False  # what is left of that file is of the last start
-        return all(last_step.since(stamp) > CLOCK_SLACK_S for stamp in dated)
 
     def named(self, name: str) -> str:
         """The host of this name, or ""."""
@@ -279,18 +253,10 @@ class Stories:
             story.steps[line.log.path] = step = line.number("step") or 0
             if step >= story.last_step:  # it may have several files, as when its log is rotated
                 story.progress = line
-        elif "group_size" in fields and line.role == "benign" and who.rank is not None:
-            self._story(who).joined = line
         elif line.kind == "pipeline":
             self.stages = line.number("stages") or 1
-        elif line.kind == "cancelled":
-            self._stopped.setdefault((line.log.path, ""), line)
-        elif _is_a_launchers_order(line):
-            self._stopped.setdefault((line.log.path, who.host), line)
         if not who.host:
             return
-        if line.stamp and not _is_record(line):
-            self._stamps[who.host].append(line.stamp)
         if line.note.who.pid is not None and ("gpu" in fields or line.note.is_exit):
             self.pids[who.host].add(line.note.who.pid)
         if "address" in fields:
@@ -301,6 +267,15 @@ class Stories:
             for name in ("interface", "adapters", "network"):
                 if name in fields:
                     self.setup[who.host][name] = line
+
+    def _learn_of_the_last_start(self, line: Line) -> None:
+        who = line.who
+        if "group_size" in line.fields and line.role == "benign" and who.rank is not None:
+            self._story(who).joined = line
+        elif line.kind == "cancelled":
+            self._stopped.setdefault((line.log.path, ""), line)
+        elif _is_a_launchers_order(line):
+            self._stopped.setdefault((line.log.path, who.host), line)
 
     def _waits_began(self) -> dict[str, Stamp]:
         lines = filter(None, (story.first(TIMED_OUT) for story in self.all.values()))
@@ -350,17 +325,14 @@ class Stories:
     def _file(self, line: Line) -> None:
         """Exits come first."""
         who = line.who
-        is_old = line in self._outlived
         if line.kind in _STATEMENTS:
-            if not (is_old or self._is_stepped_past(line)):
+            if not self._is_stepped_past(line):
                 self.statements.append(line)
-        elif _is_record(line) and not is_old:
+        elif is_record(line):
             if who.host:
                 self.records[who.host].append(line)
             else:
                 self._unsigned[line.log.path].append(line)
-        elif is_old:
-            self._story(who).survived += line.note.repeats
         elif line.kind != "cancelled" and self._is_stepped_past(line):
             story = self._story(who)
             story.survived, story.last_survived = story.survived + line.note.repeats, line
@@ -403,11 +375,11 @@ class Stories:
         for path, lines in self._unsigned.items():
             for line in lines:
                 first = troubles.get((path, line.who.host), line.note.first + 1) > line.note.first
-                if line.role == "software" and not first and not _is_record(line):
+                if line.role == "software" and not first and not is_record(line):
                     continue  # as when a wrapper script reports that the launcher failed
                 owners = _owners(line, lines, wordless[path]) if first else ()
                 for who in owners or self._fallback_owner(line, first):
-                    filed = self.records[who.host] if _is_record(line) else self._story(who).lines
+                    filed = self.records[who.host] if is_record(line) else self._story(who).lines
                     filed.append(replace(line, who=who))
 
     def _fallback_owner(self, line: Line, first: bool) -> Iterator[Who]:
@@ -442,7 +414,7 @@ class Stories:
                 continue
             if line.kind in _STATEMENTS:
                 continue
-            if line.who != NOBODY and not _is_record(line):
+            if line.who != NOBODY and not is_record(line):
                 covered[line.who, line.log.path], last = line.log, line
         hosts = {(who.host, path): log for (who, path), log in covered.items() if who.host}
         for (host, path), log in hosts.items():
@@ -538,27 +510,12 @@ def _began(line: Line, stamp: Stamp) -> Stamp:
     return Stamp(stamp.second - (line.number("timeout_ms") or 0) / 1000, stamp.zone_s)
 
 
-def _lists_itself(line: Line) -> bool:
-    """Then the error that it goes on to quote is its own."""
-    listed = line.fields.get("missing_ranks")
-    return line.kind == "ranks_failed" and isinstance(listed, list) and line.who.rank in listed
-
-
 def _is_a_launchers_order(line: Line) -> bool:
     """Whether a launcher says that it was itself told to stop, as when its pod is deleted."""
     note = line.note
     return line.kind == "sigterm" and not (
         note.is_exit or note.who.is_a_process or note.steps_after
     )
-
-
-def _is_record(line: Line) -> bool:
-    """Whether it is a host's word, and not a process's or its launcher's."""
-    if line.note.is_exit:
-        return False
-    if line.kind in ("segfault", "gpu_app_fault") and any(map(line.fields.get, _KERNELS)):
-        return True
-    return line.role == "hardware" or line.kind in _OF_THE_HOST
 
 
 def bare(address: str) -> str:

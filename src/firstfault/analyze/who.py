@@ -13,7 +13,7 @@ from firstfault.evidence.logs.patterns import is_blind_to_digits
 MAX_CACHED_LABELS = 1 << 15
 _GROUP_NAME = re.compile(r"\(\?P<\w+>")
 # kubectl and docker put a stamp of their own before a label.
-_STAMP = r"(?:\d{4}-\d\d-\d\dT[\d:.]+Z (?:std(?:out|err) [FP] )?)?"
+_STAMP = r"(?:\d{4}-\d\d-\d\dT[\d:.]+(?:Z|[+-]\d\d:\d\d) (?:std(?:out|err) [FP] )?)?"
 
 
 class Who(Struct, frozen=True, array_like=True, gc=False):

@@ -8,7 +8,7 @@ import re
 import tempfile
 import tomllib
 from collections.abc import Iterator, Mapping
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from importlib.resources import files
 from itertools import chain, islice
 from operator import itemgetter
@@ -28,7 +28,12 @@ _RULE = re.compile(_DATA["rule"])
 _UNDER_A_RULE = re.compile(_DATA["under_a_rule"], re.ASCII)
 _HEADER = re.compile(_DATA["header"])
 _STAMPED = re.compile(_DATA["stamped"], re.ASCII)
+_JOURNALS_HEAD = re.compile(_DATA["journals_head"])
+_LEVEL = re.compile(_DATA["levels"], re.IGNORECASE)
+_YEAR = re.compile(r"(?<![\d.+-])20\d\d")
 _EPOCH = re.compile(r"\d{10,19}(?:\.\d{1,9})?", re.ASCII)
+_ISO = re.compile(r"\d{4}-\d\d-\d\dT[\d:.]+Z", re.ASCII)
+_A_LEAP_YEAR = datetime(2000, 1, 1, tzinfo=UTC)
 _YEAR_AFTER_THE_DAY = re.compile(r", \d{4},? (?:@ )?")
 _decode_row = msgspec.json.Decoder(dict[str, object]).decode
 
@@ -45,8 +50,8 @@ def unwrapped(lines: Iterator[str]) -> tuple[Iterator[str], bool]:
         return _oldest_first(map(_from_json, lines))
     if (header := _HEADER.fullmatch(first)) and _holds_messages(header):
         return _oldest_first(_from_csv(lines, header["between"]))
-    if _STAMPED.match(first):
-        return _oldest_first((x, x if _STAMPED.match(x) else "") for x in lines)
+    if _STAMPED.match(first) or _JOURNALS_HEAD.match(first):
+        return _oldest_first(map(_from_plain, lines))
     if _RULE.fullmatch(first):
         return _ruled_sections(lines), False
     if heading := next((each for each in _HEADINGS if each.fullmatch(first)), None):
@@ -58,7 +63,7 @@ def has_rows(head: bytes) -> bool:
     """Whether a file begins with a log's line as a row of JSON, or with several rows."""
     first, _, rest = head.decode("utf-8-sig", "replace").partition("\n")
     try:
-        return bool(_first(_decode_row(first), _DATA["message"])) or rest.startswith("{")
+        return bool(_message(_decode_row(first))) or rest.startswith("{")
     except (msgspec.DecodeError, RecursionError):
         return False
 
@@ -80,9 +85,24 @@ def _oldest_first(rows: Iterator[_Row]) -> tuple[Iterator[str], bool]:
 
 
 def _time(written: str) -> Stamp | None:
-    if _EPOCH.fullmatch(written):  # in seconds, or any thousandth of them
-        return Stamp(float(f"{written[:10]}.{written[10:].replace('.', '')}") % stamps.YEAR_S)
     return stamps.wall(_YEAR_AFTER_THE_DAY.sub(" ", written, count=1))
+
+
+def _as_iso(written: str) -> str:
+    """A row's time in the one form that may come before a label; "" if it is none."""
+    if _ISO.fullmatch(written):
+        return written
+    if _EPOCH.fullmatch(written):  # in seconds, or any thousandth of them
+        seconds = float(f"{written[:10]}.{written[10:].replace('.', '')}")
+        return f"{datetime.fromtimestamp(seconds, UTC):%Y-%m-%dT%H:%M:%S.%f}Z"
+    if (stamp := _time(written)) is None:
+        return ""
+    moment = _A_LEAP_YEAR + timedelta(days=-1, seconds=stamp.second)
+    year = found[0] if (found := _YEAR.search(written)) else "0000"
+    hours, minutes = divmod(abs(stamp.zone_s) // 60, 60)
+    zone = f"{'-' if stamp.zone_s < 0 else '+'}{hours:02}:{minutes:02}" if stamp.zone_s else "Z"
+    zone = zone if stamps.names_a_zone(written) else stamps.UNKNOWN_ZONE
+    return f"{year}-{moment:%m-%dT%H:%M:%S.%f}{zone}"
 
 
 def _backwards(lines: Iterator[str]) -> Iterator[str]:
@@ -111,6 +131,10 @@ def _ruled_sections(lines: Iterator[str]) -> Iterator[str]:
         yield _section(found) if found else held
         before, held = held, line
     yield held
+
+
+def _from_plain(line: str) -> _Row:
+    return line, line if _STAMPED.match(line) else ""
 
 
 def _from_json(line: str) -> _Row:
@@ -143,12 +167,18 @@ def _cells(line: str, between: str) -> list[str]:
 
 def _from_row(row: Mapping[str, object]) -> _Row:
     """The message, after its host and its time if the row gives them."""
-    message, host, time = (_first(row, _DATA[key]) for key in ("message", "host", "time"))
-    if time.isdecimal() and len(time) == 16:  # the journal's, in microseconds
-        time = datetime.fromtimestamp(int(time) / 1e6, UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
-    stamp = f"{time} " if time[:1].isdigit() and time.endswith("Z") else ""
+    message, host = _message(row), _first(row, _DATA["host"])
+    stamp = f"{time} " if (time := _as_iso(_first(row, _DATA["time"]))) else ""
     line = f"{stamp}[host/{host}] {message}" if host else stamp + message
     return line if message else "", time
+
+
+def _message(row: Mapping[str, object]) -> str:
+    if message := _first(row, _DATA["message"]):
+        return message
+    has_a_level = _LEVEL.fullmatch(_first(row, _DATA["level"]))
+    is_all_it_says = has_a_level and row.keys().isdisjoint(_DATA["other_message"])
+    return _first(row, _DATA["message_or_data"]) if is_all_it_says else ""
 
 
 def _first(row: Mapping[str, object], paths: list[str]) -> str:

@@ -1,4 +1,4 @@
-"""Dates a line by its own program's stamp, where a collector has put one in UTC before it.
+"""Dates a line by its own program's stamp, where a collector has put another before it.
 
 A line with both shows the program's zone. The lines that only the collector dated are moved into
 that zone too, so that all of them can be compared with a kernel log in either.
@@ -14,7 +14,9 @@ from firstfault.evidence.logs.stamps import CLOCK_SLACK_S, Stamp
 
 ZONE_STEP_S, MAX_ZONE_S = 900, 14 * 3600
 
-_COLLECTORS = re.compile(r"(?:\[[^\]]{1,200}\] )?\d{4}-\d\d-\d\dT[\d:.]+Z ")
+_COLLECTORS = re.compile(
+    r"(?:\[[^\]]{1,200}\] )?\d{4}-\d\d-\d\dT[\d:.]+" + f"(?:Z|{stamps.UNKNOWN_ZONE}) "
+)
 
 
 def restamp(logs: Sequence[Log]) -> None:

@@ -111,10 +111,15 @@ def silent_host(case: Case) -> Results:
         return
     # Only the nearest stage waits on a host, so hosts that stopped together share the verdict.
     hosts = tuple(host for host in facts.silences if host not in case.blamed)
+    # Unless peers failed to reach only some. That comes early, so the rest may still have waited.
+    is_mixed = 0 < len(accused.intersection(hosts)) < len(hosts)
+    hosts = tuple(sorted(hosts, key=lambda host: host not in accused))
     ranks = [rank for host in hosts for rank in facts.ranks_on(host)]
     text = f"the logs of {name_hosts(hosts)} stop at the last step, with no error and no exit"
     yield Draft(
         rule="silent_host",
+        outcome="ambiguous" if is_mixed else "attributed",
+        check=f"Test {hosts[0]} first, which its peers failed to reach." if is_mixed else "",
         summary=f"{name_hosts(hosts)} went silent",
         hosts=hosts,
         links=[Link("absence", hosts[0], text, facts.cite(hosts[0]))],

@@ -15,6 +15,7 @@ DAY_S = 86_400
 YEAR_S = 366 * DAY_S
 MAX_PREFIX_CHARS = 160
 CLOCK_SLACK_S = 60.0  # between two hosts
+UNKNOWN_ZONE = "-00:00"
 
 _MONTHS = ("Jan", "Feb", "Mar", "Apr", "May", "Jun", "Jul", "Aug", "Sep", "Oct", "Nov", "Dec")
 _DAYS_BEFORE = (0, *accumulate((31, 29, 31, 30, 31, 30, 31, 31, 30, 31, 30)))
@@ -60,7 +61,8 @@ def _find(line: str) -> re.Match[str] | None:
 
 
 def names_a_zone(line: str) -> bool:
-    return bool((found := _find(line)) and (found["sign"] or found["utc"]))
+    found = _find(line)
+    return bool(found and (found["sign"] or found["utc"]) and not found[0].endswith(UNKNOWN_ZONE))
 
 
 def wall(line: str) -> Stamp | None:

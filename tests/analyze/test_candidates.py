@@ -1,0 +1,50 @@
+"""Where the files leave a choice, each host that may be the culprit is a candidate, and no more."""
+
+import pytest
+
+from firstfault.analyze.report import analyze
+from tests.analyze.collected import HOSTS, nccl, started, torchrun
+from tests.analyze.outright import KINDS, Job
+from tests.analyze.test_innocents import BROKEN, NOBODY, SOUND, judged, logs
+
+
+def unreachable(*places):
+    said = "NCCL WARN socketStartConnect: Connect to 10.9.0.{}<4> failed : No route to host"
+    return lambda at: [nccl(at, gpu, said.format(to + 1)) for gpu, to in enumerate(places)]
+
+
+def test_a_host_that_has_yet_to_time_out_beside_one_that_its_peers_lost(tmp_path):
+    files = logs({0: [], 2: []}, unreachable(2))
+    assert judged(tmp_path, files) == ("ambiguous", (BROKEN, HOSTS[0]))
+
+
+@pytest.mark.parametrize("dead", [[2], [0, 2]])
+def test_silent_hosts_that_their_peers_all_lost_are_still_named(tmp_path, dead):
+    outcome, hosts = judged(tmp_path, logs({at: [] for at in dead}, unreachable(*dead)))
+    assert (outcome, set(hosts)) == ("attributed", {HOSTS[at] for at in dead})
+
+
+@pytest.mark.parametrize(
+    ("kind", "seed"),
+    [
+        ("a_monitor_kills_a_waiter", 42),  # srun -l
+        ("a_monitor_kills_a_waiter", 104),  # kubectl logs --prefix
+        ("a_restart_moves_ranks_and_appends", 105),
+        ("a_restart_moves_ranks_and_appends", 106),
+    ],
+)
+def test_a_silent_culprit_in_a_shared_file_or_after_a_restart(tmp_path, kind, seed):
+    KINDS[kind](job := Job(seed))
+    verdict = analyze(job.write(tmp_path)).verdict
+    assert verdict.outcome == "ambiguous" and job.culprits <= set(verdict.hosts) < set(job.hosts)
+
+
+@pytest.mark.parametrize(("own", "other"), [(2, 4), (1, 2), (2, 3), (2, 99)])
+def test_one_report_of_another_version_gives_both_ends_if_it_counts_the_jobs_ranks(
+    tmp_path, own, other
+):
+    said = f"Mismatched NCCL version detected : rank {other} version 22703 rank {own} version 22809"
+    files = {"job.out": [*started(), nccl(1, 0, f"NCCL WARN {said}"), *torchrun(1, 0, 1)]}
+    outcome, hosts = judged(tmp_path, files)
+    expected = ("ambiguous", (BROKEN, SOUND)) if other == 4 else NOBODY
+    assert (outcome, tuple(sorted(hosts))) == expected
