@@ -4,10 +4,14 @@ import pytest
 
 from firstfault.analyze.report import analyze
 from tests.analyze.additions import ECC, an_earlier_preemption, with_addition
-from tests.analyze.collected import HOSTS
+from tests.analyze.collected import HOSTS, reset, timed_out, torchrun
 from tests.analyze.outright import LAYOUTS, score
+from tests.analyze.test_collected import saved
 from tests.analyze.test_innocents import BROKEN, at_hour, judged
 from tests.analyze.wrapped import dies, waited
+
+LOADING = "2026-05-04 09:00:00,000 loading the data"
+BAR = [f" {n}%|#    | {n}/100 [00:03<00:10, 9.9it/s]" for n in (11, 12, 13)]
 
 
 @pytest.mark.parametrize("seed", range(len(LAYOUTS)))
@@ -32,3 +36,30 @@ def test_a_replacement_that_shows_only_the_second_is(tmp_path, error):
     files = {f"{x}/train.log": at_hour(7, waited(at)) + waited(at) for at, x in enumerate(HOSTS)}
     files[f"{BROKEN}/train.log"] = dies(error)
     assert judged(tmp_path, files) == ("attributed", (BROKEN,))
+
+
+def job_at(minute, folder, endings, trains):
+    """It lasts under a minute. No line shows a launch, and only the first host logs steps."""
+    files = {}
+    for at, host in enumerate(HOSTS):
+        ending = endings.get(at, reset(2 * at) + torchrun(at, 0, 1, at="09:00:52"))
+        lines = [LOADING, *BAR * (trains and not at), *ending]
+        files[f"{folder}/{host}.log"] = [line.replace("09:00:", minute) for line in lines]
+    return files
+
+
+@pytest.mark.parametrize(
+    ("ending", "trains"), [(dies("KeyError: 1"), True), (dies("KeyError: 1"), False), ([], True)]
+)
+def test_of_two_jobs_folders_only_the_last_is_judged(tmp_path, ending, trains):
+    last = job_at("09:00:", "4712", {2: ending}, trains)
+    first = job_at("08:59:", "4711", {1: dies(ECC, 1)}, trains)
+    report = analyze(saved(tmp_path, first | last))
+    assert {each.path for each in report.skipped} == first.keys()
+    assert report.verdict.hosts == (BROKEN,)
+
+
+def test_a_second_launcher_on_a_host_does_not_replace_the_one_that_failed_first(tmp_path):
+    files = {f"{BROKEN}/a.log": dies("KeyError: 1"), f"{BROKEN}/b.log": timed_out(0, 1)}
+    files[f"{BROKEN}/b.log"] += torchrun(0, 0, -6, host=BROKEN)
+    assert not analyze(saved(tmp_path, files)).skipped

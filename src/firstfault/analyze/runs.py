@@ -19,6 +19,8 @@ ZONES_APART_S = 15 * 3600  # the most that two programs' stamps for one moment d
 
 _LAUNCH = re.compile(r"_[a-z\d_]{8}/attempt_\d")
 _PREVIOUS = re.compile(r"(?<![a-z])prev(?:ious)?(?![a-z])")
+_DIGITS = re.compile(r"\d+")
+_OF_A_START = ("launched", "started", "progress", "launcher_summary")
 _EARLIER = "it is of an earlier run"
 _UNDATED = "several jobs' folders lie together, and no date shows whether it is the last's"
 
@@ -175,6 +177,7 @@ def _keep_latest_containers(collected: Collected) -> None:
     last = next((pair for pair in trained if pair[1].path not in replaced), None)
     earlier = {old.path for old, _ in pairs if last and not _ran_with(old, *last)}
     if not any(_has(log, "progress") for log in collected.logs):
+        pairs = [(old, new) for old, new in pairs if not _may_have_run_beside(old, new)]
         restarted = {names.of_file(old.path) for old, _ in pairs}
         has_failed = any(x.reading.role != "benign" for _, new in pairs for x in new.notes)
         if has_failed and restarted >= {host for host, _ in by_host}:
@@ -196,13 +199,27 @@ def _is_replaced(old: Log, new: Log, host: str) -> bool:
     if not (old.ended and new.began and new.began.since(old.ended) > 0):
         return False
     if _has(old, "launcher_summary"):
-        return _has(new, "launched", "started", "progress") and _ended_s(old, new.began) < 0
+        is_a_jobs = _has(new, *_OF_A_START) or _is_named_alike(old, new)
+        return is_a_jobs and _ended_s(old, new.began) < 0
     return _has(old, "launched") and _has(new, "launched")
+
+
+def _is_named_alike(old: Log, new: Log) -> bool:
+    return _DIGITS.sub("", old.path) == _DIGITS.sub("", new.path)
+
+
+def _may_have_run_beside(old: Log, new: Log) -> bool:
+    """A host may have two launchers, and the second's first date may be that of its own end."""
+    if _has(new, "launched", "started") or _PREVIOUS.search(old.path.lower()):
+        return False
+    troubles = (note.stamp for note in new.notes if note.reading.role != "benign")
+    return new.began in troubles
 
 
 def _ran_with(log: Log, before: Log, trained: Log) -> bool:
     """Whether a log is of the start that `trained` is of, and not of the one `before` it."""
-    if log.began and before.ended and _has(log, "launched") and log.began.since(before.ended) > 0:
+    is_whole = _has(log, "launched", "launcher_summary")
+    if is_whole and log.began and before.ended and log.began.since(before.ended) > 0:
         return True
     return bool(log.ended and trained.began and log.ended.since(trained.began) > CLOCK_SLACK_S)
 

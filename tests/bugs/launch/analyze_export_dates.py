@@ -46,16 +46,29 @@ def as_journal(text, host, at):
 def show(bench):
     bench.write("train.py", SCRIPT)
     (bench.dir / "logs/dmesg").mkdir(parents=True)
-    now, run = datetime.now(UTC), f"torchrun --nnodes 3 --master-addr 127.0.0.1 --master-port {free_ports(1)}"
-    commands = {h: f"hostname {h}; exec {run} --node-rank {n} train.py" for n, h in enumerate(HOSTS)}
-    for node in [bench.start(f"logs/{h}.log", "unshare", "--uts", "sh", "-c", x) for h, x in commands.items()]:
+    now, run = (
+        datetime.now(UTC),
+        f"torchrun --nnodes 3 --master-addr 127.0.0.1 --master-port {free_ports(1)}",
+    )
+    commands = {
+        h: f"hostname {h}; exec {run} --node-rank {n} train.py" for n, h in enumerate(HOSTS)
+    }
+    for node in [
+        bench.start(f"logs/{h}.log", "unshare", "--uts", "sh", "-c", x) for h, x in commands.items()
+    ]:
         node.wait(120)
     for host in HOSTS:
         if FORM == "journal":
-            bench.write(f"logs/{host}.log", as_journal(bench.read(f"logs/{host}.log"), host, f"{now:%T}"))
+            bench.write(
+                f"logs/{host}.log", as_journal(bench.read(f"logs/{host}.log"), host, f"{now:%T}")
+            )
             continue
         head, row = FORMS["control" if CONTROL else FORM]
-        rows = [(4, "usb 1-1: new device"), *[(3.01, XID)] * (host == HOSTS[2]), (1, "usb 1-1: new device")]
+        rows = [
+            (4, "usb 1-1: new device"),
+            *[(3.01, XID)] * (host == HOSTS[2]),
+            (1, "usb 1-1: new device"),
+        ]
         text = "".join(row(now - timedelta(days), host, line) + "\n" for days, line in rows)
         bench.write(f"logs/dmesg/{host}.{'csv' if head else 'json'}", head + text)
     print(said := bench.call("firstfault", "analyze", "logs").stdout)
