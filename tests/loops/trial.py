@@ -1,6 +1,7 @@
 """Runs one recipe on real processes, with its faults, and judges what they noted."""
 
 import json
+import math
 import re
 import shutil
 import signal
@@ -9,7 +10,7 @@ import sys
 import time
 from collections import Counter, defaultdict
 from contextlib import suppress
-from itertools import pairwise
+from itertools import count, pairwise
 from pathlib import Path
 
 import msgspec
@@ -190,12 +191,7 @@ class Trial:
         """Only a replica that has itself sat out may run a step's passes again, but once for each check."""
         recipe, forwards = self.recipe, [note for note in notes if note.kind == "forward"]
         overflown = {note.number for note in forwards if overflows(recipe, note.batch)}
-        checked = {note.number for note in forwards if note.is_a_check} - overflown
-        # Twins calibrate as each loop begins, and confirm the step after each checkpoint.
-        firsts = [recipe.epoch_end(epoch) for epoch in range(recipe.epochs - 1)]
-        due = {*range(0, recipe.steps, recipe.checkpoint_steps), *firsts, *(n + 1 for n in firsts)}
-        if len(checked - due) > 2 * len(recipe.faults) + FALSE_ALARMS:
-            raise Wrong(f"twins repeated each other's batches at the steps {sorted(checked)}")
+        self.check_few_repeats(forwards, overflown)
         passes, survivors = Counter(), set()
         checks = Counter(note.number for note in forwards if note.is_a_check and not note.shard)
         for note in (note for note in notes if note.number not in overflown):
@@ -207,6 +203,26 @@ class Trial:
             has_sat_out = f"replica {replica} sits out" in self.output
             if times > 1 + checks[number] and not has_sat_out:
                 raise Wrong(f"replica {replica} ran step {number}'s forward pass {times} times")
+
+    def check_few_repeats(self, forwards, overflown):
+        """Each twin repeats one batch as a loop begins, and one twin does after a checkpoint.
+
+        Any more takes a fault, or a false alarm that the log names.
+        """
+        recipe, checks = self.recipe, [note for note in forwards if note.is_a_check]
+        firsts = [0, *(recipe.epoch_end(epoch) for epoch in range(recipe.epochs - 1))]
+        saved = *range(0, recipe.steps, recipe.checkpoint_steps), *(n + 1 for n in firsts[1:])
+        calibrated = (next(n for n in count(first) if n not in overflown) for first in firsts)
+        due = dict.fromkeys(saved, 1) | dict.fromkeys(calibrated, math.inf)
+        passes = Counter((note.number, note.process) for note in checks)
+        twins = Counter(number for number, _ in {(note.number, note.replica) for note in checks})
+        more = {number for (number, _), times in passes.items() if times > 1}
+        more = (
+            more | {number for number in twins if twins[number] > due.get(number, 0)}
+        ) - overflown
+        named = set(map(int, re.findall(r"of step (\d+) gives an unusual gradient", self.output)))
+        if len(more) > 2 * len(recipe.faults) + min(len(more & named), FALSE_ALARMS):
+            raise Wrong(f"twins repeated more batches than were due at the steps {sorted(more)}")
 
     def _check_no_innocent_restarted(self, notes):
         faults = [note for note in notes if note.kind == "fault" and note.fault != "stop"]
