@@ -149,7 +149,9 @@ def test_a_joiner_that_meets_a_second_fault_joins_at_the_next_step(run, tmp_path
     (tmp_path / "held").unlink()
     job.whole_again(2, replicas=3)
     members = {said["step"]: said["members"] for said in job.said(0)}
-    assert (members[step], members[step + 1]) == ([0], [0, 1])
+    applied = {said["step"] for said in job.said(3) if said["committed"]}
+    assert applied & {step, step + 1} == {step + 1}  # as a witness
+    assert (members[step], members[step + 1], members[step + 2][:2]) == ([0], [0], [0, 1])
     sit_outs = [each.replicas for each in job.run.records() if isinstance(each, records.SitOut)]
     assert sum(1 in replicas for replicas in sit_outs) == 1
     job.finish(shards=2, replicas=3)

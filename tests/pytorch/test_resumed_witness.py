@@ -138,3 +138,46 @@ def test_each_batch_in_a_flat_sum_is_applied_once_across_a_checkpoint(job, hosts
     done = job(FLAT, 6, *how, hosts=hosts)
     assert "resuming from" in done.output
     assert [note["uses"] for note in done.notes] == [[1] * 6 * hosts] * hosts, done.output
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is cleared before it is known")
+def test_a_flat_sum_that_is_cleared_between_loops_stays_so_after_a_checkpoint_there(job):
+    script = """
+        flat = torch.zeros(1)
+        job.track(model, optimizer)
+        for phase in job.phases(range(int(sys.argv[1]))):
+            flat.zero_()
+            for step in job.steps(2 * phase + 2, manual=True):
+                with step:
+                    step.reduce(buffers=[flat.add_(1)])
+        note(total=flat.item())
+    """
+    job(script, 1, hosts=1)
+    assert job(script, 2, hosts=1).notes[0]["total"] == 2
+
+
+def test_a_restart_without_the_checkpoints_writer_is_checked_too(job):
+    script = """
+        import glob, subprocess
+        def order(*words):
+            config = "-c", *glob.glob("run0/*/firstfault.toml"), "--reason=test", "--yes"
+            command = [sys.executable, "-m", "firstfault", *words, *config]
+            plain = {k: v for k, v in os.environ.items() if not k.startswith("FIRSTFAULT")}
+            subprocess.Popen(command, env=plain)
+        weight = 1.0
+        job.track(model, optimizer)
+        for step in job.steps(14):
+            with step:
+                if step.number == 12 and not job.generation:
+                    await_checkpoint(10)
+                    open(f"ready-{job.replica}", "w").close()
+                    if job.replica == 1:
+                        await_file("ready-0"), order("evict", "node0")
+                        wait_for(lambda: view().parked), order("restart", "--full")
+                    await_own_end()
+                (model(torch.ones(2) * step.batch).sum() * weight).backward()
+            weight = 0.1 if step.committed and step.number == 3 else weight
+    """
+    done = job(script, hosts=3, flags=["--spares=0"])
+    assert done.status == 1, done.output
+    assert "after the restart from a checkpoint, step 10 gives other gradients" in done.output

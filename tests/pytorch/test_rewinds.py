@@ -251,10 +251,14 @@ def test_gradients_that_fsdp2_has_not_synced_are_refused():
         dist.destroy_process_group()
 
 
-def test_a_later_change_of_a_large_weight_through_data_is_not_sent_to_a_joiner():
+AT_ONCE = pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="no step has shown it yet"))
+
+
+@pytest.mark.parametrize("steps", [AT_ONCE, 2])
+def test_a_later_change_of_a_large_weight_through_data_is_not_sent_to_a_joiner(steps):
     state = State([model := torch.nn.Linear(64, 64)], [])
     attempts(state, int)
-    for _ in range(2):
+    for _ in range(steps):
         state.mark()
         before, at_top = model.weight.clone(), state.snapshot(Course())
         model.weight.data.mul_(0.5)
@@ -262,15 +266,22 @@ def test_a_later_change_of_a_large_weight_through_data_is_not_sent_to_a_joiner()
     assert at_top.tree()["Linear"]["weight"].equal(before)
 
 
-@pytest.mark.xfail(strict=True, reason="until an optimizer steps, the loop may be one that skips")
-def test_the_first_update_in_place_of_a_nan_is_clipped():
+BY_HAND = pytest.param(
+    lambda weights, limit: weights[0].grad.clamp_(-limit, limit),
+    marks=pytest.mark.xfail(strict=True, reason="until an optimizer steps, the loop may yet skip"),
+    id="by hand",
+)
+
+
+@pytest.mark.parametrize("clip", [torch.nn.utils.clip_grad_norm_, BY_HAND])
+def test_the_first_update_in_place_of_a_nan_is_clipped(clip):
     offer = Offer([weight := torch.zeros(1)], [], None, b"", {})
     plain, clean = (Average(offer, [], {0: weight + each}, []) for each in (math.nan, 9))
     (withheld := Withheld(plain)).show(clean, int)
-    torch.nn.utils.clip_grad_norm_([weight], 1.0)
+    clip([weight], 1.0)
     torch.optim.SGD([weight], 1.0).step()
     withheld.end()
-    assert weight.abs() <= 1
+    assert weight.item() == pytest.approx(-1)
 
 
 def test_a_rewind_keeps_what_the_script_set_on_the_module_before_the_step():
@@ -305,3 +316,23 @@ def test_a_checkpoint_has_what_flat_gradients_carry_into_the_next_step():
     through_a_file(state, theirs)
     attempts(theirs, lambda: theirs.carriers([new.add_(1)]))
     assert new.tolist() == [2, 2]
+
+
+@pytest.mark.parametrize("make", [State.snapshot, State.for_a_checkpoint])
+@pytest.mark.parametrize("ending", [None, "total"])
+def test_only_at_a_loops_end_does_a_copy_have_the_gradients_that_were_applied(make, ending):
+    (module, state), (target, theirs) = holding(None), holding(None)
+    attempts(state, lambda: module(torch.ones(2)).sum().backward(), dropped=0)
+    made = make(state, Course(ending=ending))
+    made.write(file := io.BytesIO()), file.seek(0)
+    theirs.load(copy.deepcopy(made)) if make is State.snapshot else theirs.read(file)
+    assert target.bias.grad.tolist() == [1, 1] if ending else target.bias.grad is None
+    assert not theirs.unapplied
+
+
+def test_a_model_that_has_yet_to_grow_hides_no_later_object():
+    grown, small = (torch.nn.Sequential(*(torch.nn.Linear(1, 1) for _ in range(n))) for n in (2, 1))
+    theirs = State([small, counts := Counts(grown=0)], [])
+    with pytest.raises(RuntimeError, match="Unexpected key"):
+        through_a_file(State([grown, Counts(grown=1)], []), theirs)
+    assert counts.grown == 1

@@ -220,3 +220,26 @@ def test_the_default_device_moves_none_of_the_jobs_own_tensors(job):
 def test_a_weight_that_flips_in_a_held_step_is_healed_and_not_blamed_on_the_script(job):
     done = train(job, "large batch", "flips")
     assert "replica 1 differed from its twins after 4 steps" in done.output
+
+
+def test_a_counter_that_falls_behind_while_its_replica_sits_out_fails_a_witness(job):
+    done = job("""
+        job.track(model, optimizer)
+        applied = 0
+        for step in job.steps(math.inf):
+            with step:
+                if (job.replica, step.number) == (1, 5) and not os.path.exists("frozen"):
+                    os.symlink(str(os.getpid()), "frozen")
+                    os.kill(os.getpid(), signal.SIGSTOP)
+                (model(torch.ones(2) * step.batch).sum() * (1 + 2 * (applied < step.number))).backward()
+            if step.committed:
+                note(is_wrong=applied < step.number and job.replica in step.members)
+                applied += 1
+                if job.replica == 0 and step.number == 6:
+                    os.kill(int(os.readlink("frozen")), signal.SIGCONT)
+                time.sleep(0.1)
+                if view().epoch or (step.number > 6 and len(step.members) == 2):
+                    job.stop()
+    """)
+    assert done.notes and not any(note["is_wrong"] for note in done.notes)
+    assert "this process does not train as its twins do" in done.output

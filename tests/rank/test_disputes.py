@@ -170,3 +170,34 @@ def test_a_script_that_begins_to_differ_in_one_replica_convicts_no_host():
     job = Job(3, lambda replica, *_: 0.5 if replica == 0 else 1.0)
     patrol(job)
     assert "fault" not in claims(job).values()
+
+
+def test_a_replica_that_is_back_from_sitting_out_does_not_lose_to_a_survivors_spike():
+    job = Job(2, broken(1e3, 0), is_back=True)
+    job.new = {1}
+    assert (job.train(witnesses=[1]), job.failed, job.losers) == ({0: 1.0}, set(), {0})
+
+
+@pytest.mark.xfail(strict=True, reason="a later loop may read by replica")
+def test_a_process_that_joins_between_two_loops_and_differs_is_not_applied():
+    job = Job(2, broken(1.5, 1))
+    job.new = {1}
+    next_loop(job)
+    assert job.train().get(1, 1.0) == 1.0
+
+
+@pytest.mark.xfail(strict=True, reason="its replicas differ by design")
+def test_a_new_process_with_other_settings_is_noticed_in_an_unverified_loop():
+    job = Job(3, lambda by, *_: 1 + by / 2, calibrates=False)
+    job.train()
+    job.new, job.compute = {1}, lambda by, *_: 1 + by**2 / 4
+    assert job.train().get(1, 1.5) == 1.5
+
+
+@pytest.mark.parametrize(("replicas", "error"), [(1, 1e3), (3, 1.05)], ids=["alone", "small"])
+def test_an_error_that_no_twin_repeats_leaves_the_very_evidence_of_an_odd_batch(replicas, error):
+    faulty, odd = Job(3, broken(error, 0)), Job(3, lambda _, of, __: error if of == 0 else 1.0)
+    for job in (faulty, odd):
+        job.replicas = range(replicas)
+        job.train()
+    assert faulty.review.twins == odd.review.twins

@@ -9,5 +9,5 @@ gradients and exited 0.
 
 **Fix.** `Start._expect_next_step` gives the record to any replica.
 
-**Test.** numbers-9 in `tests/bugs/cases.txt`, which `make test-bugs` runs. The job is now refused,
+**Test.** `test_a_restart_without_the_checkpoints_writer_is_checked_too`. The job is now refused,
 with no wrong gradient applied.

@@ -88,6 +88,8 @@ class Review:
             self._ask(Repeat(r, r, TEST) for r in twins)  # so that each runs its own batch
             return
         self._screen()
+        if {*self._flagged, *known.flagged, *self._standing} - self._new:  # the likelier cause
+            self._new = {replica for replica in self._new if not twins[replica].is_back}
         self._measure_noise()
         if not self._unverified:
             self._look()

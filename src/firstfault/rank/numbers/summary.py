@@ -42,6 +42,7 @@ class Summary(Struct, frozen=True, array_like=True):
     standing: Standing = Standing.SOUND
     slips: int = 0  # its recent odd results that a script's own random numbers could explain
     is_recorded: bool = False  # its gradient is to be kept beside a checkpoint
+    is_back: bool = False  # if it is new, then only for having missed steps
 
 
 class Memory(Struct, frozen=True, array_like=True):

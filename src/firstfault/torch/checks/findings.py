@@ -30,7 +30,7 @@ class Findings:
                 "this process does not train as its twins do: from the same weights and batch, it "
                 f"computes other gradients for {', '.join(tensors)}. Unless its host is broken, "
                 "the script holds state that it does not track, such as a setting that was changed "
-                "at an earlier step; give that to job.track"
+                "at an earlier step, or a count of steps; give that to job.track"
             )
         for lost in self.losses.note(review, step, batches, name):
             what = "is wrong" if lost.kind == "outvoted" else "is far from its twins'"

@@ -98,7 +98,8 @@ class Numbers:
         self._findings = Findings(runtime)
         self._memory, self._step = Memory(), _Step(-1)
         self._review: Review | None = None  # of the latest sum
-        self._is_new = self._is_rough = False
+        self._is_new = self._is_back = self._is_rough = False
+        self._next_step = 0  # after the last that this process has decided
         self._is_scaled: bool | None = None  # found out once in each loop
         self.resume: Resume | None = None  # until a step has counted
         self._loop: Loop
@@ -162,6 +163,7 @@ class Numbers:
                 f"step {step.number} could not be compared with the run that saved the checkpoint"
             )
         self._review, self._step, self.resume = None, _Step(-1), None
+        self._next_step = step.number + 1
         if review is None:
             return None
         memory = self._memory = review.memory
@@ -205,12 +207,16 @@ class Numbers:
     def take_from(self, lender: int, data: bytes, step: int, has_trained: bool) -> None:
         """All ranks of a replica must be witnesses, or none, even if some were lent nothing."""
         given = msgspec.msgpack.decode(data, type=ForAJoiner)
+        # What its script does not track has fallen behind. One that has lost is tested anyway.
+        has_missed = step > self._next_step and not self._findings.losses.latest
+        has_missed &= given.memory.is_verified
         self._memory, self._step = given.memory, _Step(step)
-        self._is_new, self.resume = self._is_new or not has_trained, None
+        self._is_back = has_trained and (self._is_back or not self._is_new)
+        self._is_new, self.resume = self._is_new or not has_trained or has_missed, None
         if self._is_new and given.memory.is_verified:
             self._step.witness = lender, given.inputs if given.step == step else b""
             self._step.batches[lender] = given.batch
-            self._runtime.position.is_on_trial = True
+            self._runtime.position.is_on_trial = not self._is_back
 
     # At the commit point.
 
@@ -354,6 +360,7 @@ class Numbers:
             standing=losses.standing(step.number),
             slips=losses.slips(step.number),
             is_recorded=state.saved_step == step.number,
+            is_back=self._is_back,
         )
         dense = [] if state.passes_change_weights else list(filter(skeleton.is_dense, parts))
         weights = None if state.passes_change_weights else checksums.of_all(dense)

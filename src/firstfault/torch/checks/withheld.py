@@ -3,16 +3,46 @@
 A loop that skips such steps must see what DDP would give it, and one that does not must never
 apply that. Nothing says which kind a loop is. So it is shown DDP's mean, and if that is still not
 finite when an optimizer is about to step, the mean of the other replicas takes its place.
-From then on the loop is known not to skip, and is given that mean at once.
+That is clipped as `clip_grad_norm_` clipped the other. From then on the loop is known not to skip,
+and is given that mean at once.
 """
 
 from collections.abc import Callable, Iterable
 from importlib import import_module
+from typing import Any
 
 import torch
+from torch.nn.utils import clip_grad
 
 from firstfault.torch import skeleton
 from firstfault.torch.transport.averaging import Average
+
+
+class _Clips:
+    """Notes the calls of `clip_grad_norm_`, by whatever name the script has it, until `end`."""
+
+    def __init__(self) -> None:
+        self._measure, self._clip = clip_grad._get_total_norm, clip_grad._clip_grads_with_norm_
+        self._kind = 2.0
+        self._calls: list[tuple[list[torch.Tensor], float, float]] = []
+        clip_grad._get_total_norm, clip_grad._clip_grads_with_norm_ = self._on_norm, self._on_clip
+
+    def _on_norm(self, gradients: Any, kind: float = 2.0, *rest: Any) -> Any:
+        self._kind = kind
+        return self._measure(gradients, kind, *rest)
+
+    def _on_clip(self, parameters: list[torch.Tensor], limit: float, *rest: Any) -> None:
+        self._calls.append((parameters, limit, self._kind))
+        self._clip(parameters, limit, *rest)
+
+    def repeat(self) -> None:
+        calls, self._calls = self._calls, []
+        for parameters, limit, kind in calls:
+            gradients = [each.grad for each in parameters if each.grad is not None]
+            self._clip(parameters, limit, self._measure(gradients, kind))
+
+    def end(self) -> None:
+        clip_grad._get_total_norm, clip_grad._clip_grads_with_norm_ = self._measure, self._clip
 
 
 class Withheld:
@@ -35,10 +65,12 @@ class Withheld:
         shown._replace(buffers=(self.plain if _are_finite(lowest) else clean).buffers).put_back()
         optimizers = import_module("torch.optim.optimizer")
         self._hook = optimizers.register_optimizer_step_pre_hook(self._before_step)
+        self._clips = _Clips()
 
     def end(self) -> None:
         """At the block's end, since a loop may carry a gradient into its next step."""
         self._hook.remove()
+        self._clips.end()
         self._replace()
 
     def _before_step(self, *_: object) -> None:
@@ -59,6 +91,7 @@ class Withheld:
             if (of := next(copies, None)) is not None:
                 wanted[at] = means.pop(of)
         self._clean._replace(gradients=wanted).put_back()
+        self._clips.repeat()
         return True
 
 

@@ -108,6 +108,22 @@ class Gradients:
                 zeroed.append(index)
         return carried, zeroed if keeps else None
 
+    def left_over(self) -> dict[int, torch.Tensor]:
+        """At a loop's end: applied ones that no later step needs, but the next lines may read."""
+        (carried, zeroed), every = self.carried(), enumerate(self._parameters())
+        known = {*carried, *(zeroed or ())}
+        return {at: each.grad for at, each in every if each.grad is not None and at not in known}
+
+    def load_left_over(self, gradients: dict[int, torch.Tensor]) -> None:
+        for at, each in enumerate(self._parameters() if gradients else ()):
+            value = gradients.get(at)
+            if value is None or (value.shape, value.dtype) != (each.shape, summed_as(each)):
+                continue
+            if each.grad is None or value.is_sparse:
+                each.grad = value.to(each.device)
+            else:
+                each.grad.detach().copy_(value)
+
     def flat(self) -> list[torch.Tensor | None]:
         """What the buffers that `reduce()` is given held at the top. None stands for zeros."""
         return self._owed or [self._marked_flat.get(key) for key in self._carriers]

@@ -18,7 +18,7 @@ from firstfault.torch import skeleton
 from firstfault.torch.checkpoints import first_format
 from firstfault.torch.checks import checksums
 from firstfault.torch.loop.course import Course
-from firstfault.torch.refusal import RefusalError
+from firstfault.torch.refusal import RefusalError, is_of_the_host
 from firstfault.torch.state import digests, snapshot
 from firstfault.torch.state.buffers import Buffers
 from firstfault.torch.state.given import Given, is_writable
@@ -35,6 +35,7 @@ MAX_WRAPPERS = 3  # around an optimizer
 _LOOSE = "parameters in no module"
 _CARRIED = "gradients yet to be applied"
 _ZEROED = "gradients that are kept as zeros"  # None unless the script keeps any past their step
+_LEFT_OVER = "gradients that the loop has left"
 _UNSAVED = "buffers in no state_dict"  # which has none that is None
 _CHANGING = "those of them that the script changes"
 _GROWING = "buffers whose shapes the passes change"
@@ -311,12 +312,18 @@ class State:
         more |= {_SETUP: self.setup.whole(), _HELD: self.given.held()}
         return {**self.tree(), **more}
 
+    def _left_over(self, course: Course) -> dict[str, Any]:
+        found = self._gradients.left_over() if course.ending else {}
+        return {_LEFT_OVER: found} if found else {}
+
     def _absent(self) -> dict[str, Any]:
         return {name: None for name, each in self.inventory.state().items() if each is None}
 
     def snapshot(self, course: Course) -> Snapshot:
         """It stays as it is through the script's passes, unless those change what they have not."""
-        manifest, tensors = Snapshot.of(self.for_a_twin(), course.encode())
+        manifest, tensors = Snapshot.of(
+            self.for_a_twin() | self._left_over(course), course.encode()
+        )
         buffers = (each for each in self.inventory.state().values() if each is not None)
         if self._served_digests == {} and not self._marked_digests:
             self._served_digests = self.digests_of_weights()
@@ -391,7 +398,7 @@ class State:
         more |= {_AS_BUILT: self.inventory.as_built()}
         if flat := self._gradients.flat_to_save():
             more |= {_FLAT: flat, _MID_SUM: self._gradients.is_mid_sum}
-        return Snapshot.of({**self.tree(), **more}, course.encode())
+        return Snapshot.of(self.tree() | more | self._left_over(course), course.encode())
 
     def read(self, file: BinaryIO, is_final: bool = True) -> bool:
         """Returns whether it holds what no digest covers, and the script's next lines may undo."""
@@ -404,7 +411,7 @@ class State:
         manifest = snapshot.read_manifest(file)
         snapshot.read_tensors(file, tensors := manifest.allocate(self.reusable()))
         tree = Snapshot(manifest, tensors).tree(like=self.tree())
-        setup, carried = tree.pop(_SETUP), tree[_CARRIED] or tree.get(_ZEROED)
+        setup, carried = tree.pop(_SETUP), tree[_CARRIED] or tree.get(_ZEROED) or _LEFT_OVER in tree
         self.inventory.check_built_alike(tree.pop(_AS_BUILT, {}))
         unsaved = tree.pop(_UNSAVED, {})
         self.inventory.load(unsaved, unsaved, tree.pop(_GROWING, ()))
@@ -419,7 +426,7 @@ class State:
 
     def _load_tree(self, tree: dict[str, Any], is_at_top: bool) -> None:
         loose, carried, held = tree.pop(_LOOSE), tree.pop(_CARRIED), tree.pop(_HELD, ())
-        zeroed = tree.pop(_ZEROED, None)
+        zeroed, left_over = tree.pop(_ZEROED, None), tree.pop(_LEFT_OVER, {})
         flat, is_mid_sum = tree.pop(_FLAT, ()), tree.pop(_MID_SUM, False)
         try:
             self._load_objects(list(tree.values()))
@@ -430,6 +437,7 @@ class State:
         if is_at_top:
             self._gradients.load_flat(flat, is_mid_sum)
             self._gradients.load(carried, zeroed)
+            self._gradients.load_left_over(left_over)
         self.settle()
 
     def _load_objects(self, states: list[Any]) -> None:
@@ -441,7 +449,9 @@ class State:
         for each, state in zip(self.objects, states, strict=True):
             try:
                 _load_object(each, state)
-            except ValueError as error:
+            except (ValueError, RuntimeError, KeyError, IndexError) as error:
+                if is_of_the_host(error):
+                    raise
                 misfits.append(error)
         if misfits:
             raise misfits[0]
