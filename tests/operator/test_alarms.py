@@ -98,6 +98,15 @@ def test_a_brief_lack_is_not_told_and_a_successor_gives_an_episode_the_same_id()
     assert second.id != first.id
 
 
+def test_a_coordinator_that_misses_a_host_does_not_call_failing_checkpoints_over():
+    watch, sent = AlarmWatch(), {"hook/checkpoints-1-7"}
+    for at_s in (0.0, 100.0):
+        watch.see([], at_s, hears_all=False)
+    assert list(watch.due(7, sent, 101.0)) == []
+    watch.see([], 170.0)
+    assert [each.is_over for each in watch.due(7, sent, 170.0)] == [True]
+
+
 def test_an_alarm_that_ends_before_its_webhook_is_taken_is_still_told_with_its_end(
     tmp_path, ledger, webhook, monkeypatch  # noqa: F811
 ):  # fmt: skip

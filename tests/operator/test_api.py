@@ -381,7 +381,8 @@ def test_a_frozen_coordinator_exports_no_quorum(http, ledger, monkeypatch):
     assert "is frozen" in http.get("/v1/status").json()["attention"][0]
 
 
-def test_a_pool_that_agents_could_not_unpack_is_not_started(http, ledger):
+def test_a_pool_that_agents_could_not_unpack_is_not_started(http, ledger, monkeypatch):
+    monkeypatch.setattr("firstfault.wire.messages.MAX_RANKS", 131_072)
     ledger.add(records.AddSpares(tuple(f"x{n}" for n in range(131_072))))
     answer = http.post("/v1/actions/start", json={}, timeout=60)
     assert answer.status_code == 400 and "too many hosts or spares" in answer.text

@@ -2,7 +2,11 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from firstfault.config.cluster import Config
+from firstfault.config.loading import validate
 from firstfault.job.hostlist import MAX_HOSTS, HostlistError, brief, compress, expand
+from firstfault.job.spec import Job
+from firstfault.wire.messages import PackedJob
 
 
 @pytest.mark.parametrize(
@@ -53,3 +57,9 @@ def test_compressing_loses_nothing(hosts):
 def test_lists_for_people_are_sorted_and_short():
     assert brief(["h10", "spare0", "h2", "h9", "h3", "h3"]) == "h[2-3,9-10],spare0"
     assert compress(f"gpu{n:04}" for n in range(3072)) == "gpu[0000-3071]"
+
+
+def test_a_job_may_have_more_hosts_than_one_request_can_name():
+    job = {"hosts": "h[1-131073]", "dp": 131_073, "ranks_per_host": 1}
+    hosts = validate({"coordinator": [{"name": "c0"}], "job": job}, Config).job.hosts
+    assert len(PackedJob.of(Job(hosts=hosts)).unpack().hosts) == 131_073

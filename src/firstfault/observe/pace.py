@@ -16,6 +16,7 @@ STEPS_AVERAGED = 32
 STEPS_SHOWN = 240
 OUTLIER = 2  # times the median: a pause that no record tells of, and so no usual step
 STOOD_STILL_S = 2.0  # beyond a script's usual stillness; a heartbeat may be this late
+OUTAGE_S = 10.0  # with no host heard; a shorter one is not worth a record
 
 
 class _Seen(Struct):
@@ -33,6 +34,15 @@ class Pacer:
         self._resumed_s = 0.0  # when a script with no steps last moved after standing still
         self._moving_at_s = 0.0  # when a host last said that a rank moves, or has leave not to
         self.heard_at_s = 0.0  # a host that trains, whatever it said
+        self._unheard_s = 0.0  # the longest that none was, since the latest step
+        self.stood_s = 0.0  # lost while none was heard, and in no disturbance. A record clears it
+
+    def hear_a_trainer(self, now_s: float) -> None:
+        self._unheard_s = max(self._unheard_s, now_s - self.heard_at_s)
+        self.heard_at_s = now_s
+
+    def charged_up_to(self, now_s: float) -> None:
+        self.stood_s, self._disturbed_s = 0.0, now_s
 
     def hear(self, beat: Heartbeat, view: View, disturbed: bool, now_s: float) -> None:
         seen = self._seen
@@ -49,6 +59,7 @@ class Pacer:
                 self._learn()
                 self._resumed_s = at_s
                 seen.append(_Seen(view.lineage, duty.step, at_s, duty.took_s))
+                self._note_outage()
             elif duty.step == last.step:
                 if at_s - last.at_s > duty.usual_s + STOOD_STILL_S:
                     self._resumed_s = at_s
@@ -82,6 +93,17 @@ class Pacer:
             for before, after in pairwise(seen)
             if after.step
         )
+
+    def _note_outage(self) -> None:
+        """A job that trained on while it was not heard has the steps to show for it."""
+        unheard_s, self._unheard_s = self._unheard_s, 0.0
+        if unheard_s < OUTAGE_S or not self._usual_s:
+            return
+        before, after = self._seen[-2], self._seen[-1]
+        lost_s = after.at_s - before.at_s - (after.step - before.step) * median(self._usual_s)
+        is_uncharged = before.lineage == after.lineage and before.at_s > self._disturbed_s
+        if is_uncharged and 2 * lost_s > unheard_s:
+            self.stood_s += min(lost_s, unheard_s)
 
     def _learn(self) -> None:
         """The latest step's time is as good as it will get, once the next is heard of."""

@@ -40,6 +40,7 @@ CAUSES = {
     "sit_out": "sit-out with no verdict",
     "unruled": "stall with no verdict yet",
     "unheard": "no rank heard to move",
+    "outage": "the whole job stood still, unheard",
     "last_stall": "stalled or unheard at the job's end",
     "regroup": "group formed again",
     "failure": "restart",

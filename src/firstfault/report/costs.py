@@ -93,6 +93,10 @@ class Costs:
                 charge = self._open("parked", entry.wall_ns, state.view.parked)
                 charge.measured = entry.format >= FIRST_STAMPED_FORMAT
             return
+        if isinstance(record, records.Note) and record.stood_s:
+            from_ns = entry.wall_ns - int(record.stood_s * 1e9)
+            outage = Charge("outage", entry.wall_ns, set(), lost_s=record.stood_s, from_ns=from_ns)
+            self.charges.append(replace(outage, settled=True))
         for charge in self._charges_of(entry):
             charge.unsettled_ns = entry.wall_ns
             # A proposer that has just restarted has no stamp. The next one covers the gap.

@@ -31,3 +31,4 @@ class Live(Struct, frozen=True, kw_only=True):
     unwell: dict[str, str] = {}  # idle hosts whose latest health checks failed, and why
     unverified: str = ""  # why replicas cannot check each other's gradients
     lost: tuple[Lost, ...] = ()  # replicas that have lost such a check
+    mismatched: tuple[str, ...] = ()  # holders that would run other code than the job does

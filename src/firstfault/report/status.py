@@ -368,6 +368,11 @@ def _notes(
     if unwell := live.unwell if live else {}:
         first, why_not = next(iter(unwell.items()))
         found.append(f"The health check fails on {hostlist.brief(unwell)}. On {first}, {why_not}")
+    if live and live.mismatched:
+        found.append(
+            f"No new rank starts on {hostlist.brief(live.mismatched)}, whose command or code is "
+            "not what the job began with. Put it back, or run `firstfault stop` and `start`."
+        )
     for one, other in islice(state.hosts.paths, MAX_SLOW_HOSTS):
         found.append(
             f"The path between {one} and {other} was dead, and both hosts are sound. They get "

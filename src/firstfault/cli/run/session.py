@@ -129,8 +129,8 @@ class Session:
     @property
     def _is_needed(self) -> bool:
         """Whether the job can still use this node's ranks, or the coordinator beside them."""
-        has_a_place = any(host.name in self._state.places for host in self._hosts)
-        is_left_out = self._state.running and not (has_a_place or self._terms.coordinator)
+        has_ranks = any(self._state.runs_ranks(host.name) for host in self._hosts)
+        is_left_out = self._state.running and not (has_ranks or self._terms.coordinator)
         return self._ranks != "done" and not is_left_out
 
     def _on_relayed(self, number: int) -> None:

@@ -32,11 +32,14 @@ class AlarmWatch:
         self._standing: dict[AlarmKind, Alarm] = {}
         self._changed_at_s: dict[AlarmKind, float] = {}
 
-    def see(self, alarms: list[Alarm], now_s: float) -> None:
+    def see(self, alarms: list[Alarm], now_s: float, hears_all: bool = True) -> None:
+        """Only its writer tells of a checkpoint's failure, and that may be a host not heard."""
         before, self._standing = self._standing, {alarm.kind: alarm for alarm in alarms}
         for kind in SEEN:
             if kind not in self._changed_at_s or (kind in before) != (kind in self._standing):
                 self._changed_at_s[kind] = now_s
+        if not (hears_all or "checkpoints" in self._standing):
+            self._changed_at_s["checkpoints"] = now_s
 
     def due(self, ledger: int, requests: Container[str], now_s: float) -> Iterator[Notice]:
         for kind, at_s in self._changed_at_s.items():

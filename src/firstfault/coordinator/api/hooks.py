@@ -31,6 +31,7 @@ from firstfault.ledger.status import Quorum
 from firstfault.records import Note
 from firstfault.report import alarms, diagnoses, incidents, words
 from firstfault.report.history import Concluded, History
+from firstfault.report.live import Live
 from firstfault.report.models import Tested
 
 OUTCOMES = ("delivered", "failed", "capped")
@@ -189,8 +190,16 @@ class Hooks:
         while True:
             with suppress(NoQuorum):
                 if await self._service.look() and (live := self._service.reports.live):
-                    self._watch.see(list(alarms.seen(self._service.state, live)), time.monotonic())
+                    self._see(live)
             await asyncio.sleep(LOOK_EVERY_S)
+
+    def _see(self, live: Live) -> None:
+        state, quorum = self._service.state, self._service.reports.quorum
+        if quorum and quorum.is_deaf:
+            self._watch = AlarmWatch()  # it can tell neither a beginning nor an end
+        else:
+            hears_all = not any(map(state.runs_ranks, live.unheard_s))
+            self._watch.see(list(alarms.seen(state, live)), time.monotonic(), hears_all)
 
     def _seen(self) -> dict[str, Owed]:
         state = self._service.state
@@ -203,7 +212,8 @@ class Hooks:
 
     async def _settle(self, hook: Owed) -> None:
         await self._wait_for_turn(hook)
-        if hook.id in self._seen() and opening(hook.id) not in self._service.state.requests:
+        begins = hook.id in self._seen() and not hook.id.endswith("-over")
+        if begins and opening(hook.id) not in self._service.state.requests:
             await self._record(Note("alarm", f"raised {hook.id}"), opening(hook.id))
         outcome = f"capped {hook.id}" if hook.capped else await self._deliver(hook)
         await self._record(Note("hook", outcome), f"hook/{hook.id}")

@@ -27,10 +27,10 @@ class Bookkeeper:
 
     def hear(self, beat: Heartbeat, now_s: float, host: str = "") -> None:
         state = self._state
-        self.pacer.hear(beat, state.view, self.costs.disturbed, now_s)
         replicas = [duty.replica for duty in beat.duties] or state.replicas_on([host])
         if any(map(state.view.trains, replicas)):
-            self.pacer.heard_at_s = now_s
+            self.pacer.hear_a_trainer(now_s)
+        self.pacer.hear(beat, state.view, self.costs.disturbed, now_s)
 
     def hear_clock(self, host: str, beat: Heartbeat, now_s: float) -> None:
         """Of a heartbeat that was not held up here."""
@@ -78,6 +78,8 @@ class Bookkeeper:
         self.costs.forget_settled()
         if isinstance(entry.record, records.Begin):
             self.pacer = Pacer()
+        elif self.costs.disturbed or _tells_of_an_outage(entry.record):
+            self.pacer.charged_up_to(now.mono_s)
         if records.plan_of(entry.record) or isinstance(entry.record, records.Begin):
             self.host_clocks.forget_earlier_settings()
         elif isinstance(entry.record, records.ClockSet):
@@ -87,4 +89,11 @@ class Bookkeeper:
         """A rejoin has a record of its own. Other disturbances end with a step, which has none."""
         if self.costs.disturbed and self.costs.is_due(self.pace(now)):
             return records.Note("pace", "the job is moving again")
+        if stood_s := round(self.pacer.stood_s, 1):
+            text = f"the job stood still for {stood_s:g} s, while none of its hosts was heard"
+            return records.Note("pace", text, stood_s=stood_s)
         return self.host_clocks.next_record(self.steady(now))
+
+
+def _tells_of_an_outage(record: Record) -> bool:
+    return isinstance(record, records.Note) and record.stood_s > 0

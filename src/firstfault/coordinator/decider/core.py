@@ -7,6 +7,7 @@ the coordinator's other work starves.
 """
 
 from collections import deque
+from functools import partial
 from math import inf
 
 from msgspec.structs import replace
@@ -278,6 +279,12 @@ class Decider:
         if self._draft and self._draft.request_id == request_id:
             self._draft = None
 
+    def _mismatched(self) -> tuple[str, ...]:
+        state, beats = self.state, self._roster.beats
+        heard = (host for host in state.places if state.running and host in beats)
+        accepts = partial(state.view.accepts, state.job)
+        return tuple(host for host in heard if not accepts(beats[host].code, beats[host].command))
+
     def live(self, now: Now) -> Live:
         roster, case = self._roster, self._investigation.case
         leads = case.leads if case else []
@@ -299,6 +306,7 @@ class Decider:
             unverified=unverified(self.state, roster),
             lost=lost_comparisons(self.state, roster),
             unwell={h: why for h in sorted(roster.idle) if (why := roster.beats[h].unwell)},
+            mismatched=self._mismatched(),
             refused=roster.refused,
             spent_s=self._stopwatch.spent_s,
             pace=self._bookkeeper.pace(now),
