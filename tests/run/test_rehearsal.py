@@ -121,6 +121,17 @@ def test_a_job_that_cannot_be_rehearsed_is_refused(flags, words):
     assert result.exit_code == 2 and words in result.output
 
 
+@pytest.mark.parametrize("flags", [os.O_RDWR, os.O_WRONLY | os.O_APPEND])
+def test_a_file_that_is_edited_in_place_is_put_back(tmp_path, flags):
+    (log := tmp_path / "losses").write_text("real"), os.utime(log, (1, 1))
+    (scratch := tmp_path / "logs/rehearsal").mkdir(parents=True)
+    (originals := Originals(scratch)).begin()
+    originals.on_event("open", (log, None, flags))
+    log.write_text("")
+    originals.put_back()
+    assert log.read_text() == "real"
+
+
 def test_a_rehearsal_that_ends_late_destroys_no_file_of_another_run(tmp_path):
     (export := tmp_path / "model.pt").write_text("old"), os.utime(export, (1, 1))
     (scratch := tmp_path / "logs/rehearsal").mkdir(parents=True)

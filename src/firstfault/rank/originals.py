@@ -1,14 +1,17 @@
 """Keeps a copy of each file that a rehearsed script is about to replace, for `run` to put back."""
 
+import filecmp
 import os
 import shutil
 import stat
 import threading
 from contextlib import suppress
 from functools import wraps
+from math import inf
 from pathlib import Path
 from typing import Any
 
+MAX_EDITED_BYTES = 256 << 20  # NumPy maps a data set for writing, unless it is told otherwise
 _thread = threading.local()
 
 
@@ -28,6 +31,10 @@ class Originals:
         if event == "open":
             if arguments[2] & (os.O_WRONLY | os.O_TRUNC) and not arguments[2] & os.O_APPEND:
                 self._keep(event, arguments[0])
+            elif arguments[2] & (os.O_WRONLY | os.O_RDWR):
+                self._keep(event, arguments[0], most=MAX_EDITED_BYTES)
+        elif event == "os.truncate":
+            self._keep("open", arguments[0])
         elif event == "os.rename":
             self._keep(event, *arguments[0::2])
             self._keep("os.remove", *arguments[1::2])
@@ -49,13 +56,16 @@ class Originals:
         displaced = self._logs / "displaced"
         for kept in _files_in(self._kept):
             path = "/" / (name := kept.relative_to(self._kept))
+            are_plain = path.is_file() and not (path.is_symlink() or kept.is_symlink())
+            if are_plain and filecmp.cmp(kept, path):
+                continue
             if os.path.lexists(path):
                 _copy_over(path, displaced / name)
             _copy_over(kept, path)
             kept.unlink()
         return displaced if displaced.exists() else None
 
-    def _keep(self, event: str, name: object, folder: int = -1) -> None:
+    def _keep(self, event: str, name: object, folder: int = -1, most: float = inf) -> None:
         if not isinstance(name, str | bytes | os.PathLike) or vars(_thread):
             return
         _thread.is_copying = True
@@ -65,7 +75,8 @@ class Originals:
             if not any(map(path.is_relative_to, (str(self._logs), "/dev", "/proc", "/sys"))):
                 for each in _files_in(path) if event == "os.rename" else [path]:
                     with suppress(FileNotFoundError, NotADirectoryError):
-                        self._copy(each, is_moving=event == "os.rename")
+                        if each.lstat().st_size <= most:
+                            self._copy(each, is_moving=event == "os.rename")
         finally:
             del _thread.is_copying
 

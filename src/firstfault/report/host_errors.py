@@ -35,11 +35,15 @@ def logged(
         courses = {number: history.courses.peek(number - 1) for number in numbers}
         placed = {n: c for n, c in courses.items() if c.replicas_on([host])}
         rooted = {n for n in numbers if host in history.briefs.peek(n - 1).hosts}
+        aside = history.state.aside.get(host)
+        was_set_aside = aside and aside.incident and aside.incident < numbers[0]
         kinds: dict[tuple[int, ...], Counter[str]] = defaultdict(Counter)  # by what explains them
         samples: dict[tuple[int, ...], Event] = {}
         for event in spans.stored(reader, Query(hosts=(host,), roles=ERROR_ROLES, epoch=epoch)):
             during = tuple(n for n in numbers if n in rooted and courses[n].spans(event))
             during = during or tuple(n for n, course in placed.items() if course.spans(event))
+            if not during and event.fault and was_set_aside:
+                continue  # each new agent tells of its host's fatal record again
             kinds[during][f"{event.role}/{event.kind}"] += 1
             first = samples.setdefault(during, event)
             # A root's own record says more than the symptom that came first.

@@ -128,6 +128,9 @@ class Head:
                 _send(connection, how)
 
     def close(self) -> None:
+        for connection, node in self._nodes.items():
+            if node and self.ranks <= {"done", "busy"}:
+                _send(connection, self._reports[0])
         for connection in (self._listener, *self._nodes):
             connection.close()
 
@@ -197,7 +200,7 @@ class Member:
         self._connection, self.place = connection, place
         self._said, self._is_idle = _Report(), True
         self._alike: list[int] = []
-        self._is_cut_off = False
+        self._is_cut_off = self._head_left_done = False
         self.outcome: Outcome | None = None
 
     def open(self, data: Path) -> None:
@@ -221,6 +224,8 @@ class Member:
 
     def report(self, ranks: Ranks, is_busy: bool) -> None:
         self._is_idle = not is_busy
+        if self._head_left_done and ranks == "done":  # its coordinator went with it
+            self.outcome = self.outcome or Outcome(0)
         self._say(ranks=ranks, is_busy=is_busy)
 
     def end(self, how: Outcome | Signalled) -> None:
@@ -249,7 +254,9 @@ class Member:
                 self._is_cut_off = True
                 loop.remove_reader(self._connection.fileno())
                 return
-            match msgspec.json.decode(data, type=Outcome | Signalled | _Roles):
+            match msgspec.json.decode(data, type=Outcome | Signalled | _Roles | _Report):
+                case _Report(ranks=ranks):
+                    self._head_left_done = ranks == "done"
                 case Outcome() as outcome:
                     self.outcome = outcome
                 case Signalled(number):

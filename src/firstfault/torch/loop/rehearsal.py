@@ -5,10 +5,11 @@ faults come in the first, second, fourth, eighth... round, so that a script with
 tried in late ones, and starts only a few times.
 """
 
-import sys
 import time
 import traceback
 from collections.abc import Callable
+from contextlib import suppress
+from importlib import import_module
 from pathlib import Path
 
 import torch
@@ -44,8 +45,8 @@ class Rehearsal:
         self._is_resuming = False  # it has a step from before the restart to repeat
         originals = Originals(scratch.folder)
         originals.keep_before(torch.serialization, "_open_zipfile_writer", argument=0)
-        if safetensors := sys.modules.get("safetensors.torch"):
-            originals.keep_before(safetensors, "serialize_file", argument=1)
+        with suppress(ImportError):  # the script may import it only where it exports
+            originals.keep_before(import_module("safetensors.torch"), "serialize_file", argument=1)
 
     def at_attempt(self, loop: Loop, step: Step) -> None:
         """Before the script is given it."""

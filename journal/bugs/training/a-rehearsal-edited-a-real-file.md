@@ -1,0 +1,16 @@
+# A rehearsal did not put back a file that it edited in place
+
+**Found by.** An independent model tester, clients-n10.
+
+**How it showed.** A real log was cut through mode `r+`, or appended to and then replaced. An export was lost if safetensors
+was imported after `join`.
+
+**Cause.** Only opens that replace a file were watched, and an append made the file look like the rehearsal's own.
+
+**Fix.** Any open for writing keeps a copy, and so does `os.truncate`. A rehearsal imports safetensors itself. An unchanged
+file is left alone.
+
+**Test.** `test_a_file_that_is_edited_in_place_is_put_back`, and clients-n10.
+
+**Costs and limits.** A file of over 256 MiB that is only opened for editing is not copied: `numpy.memmap` opens whole data
+sets that way.
