@@ -212,6 +212,35 @@ def test_steps_that_are_trained_again_for_an_error_after_the_loop_are_no_progres
     assert job(text, hosts=1, flags=["--max-restarts=2"]).status == 1
 
 
+@pytest.mark.parametrize("when", ["before", "after"])
+def test_a_restart_that_leaves_out_its_only_loop_exports_what_was_trained(job, tmp_path, when):
+    text = """
+        job.track(model, optimizer, counts)
+        counts.whole += sys.argv[1] == "before"
+        for step in job.steps(2) if job.step < 2 else ():
+            with step:
+                train(step)
+        counts.whole += sys.argv[1] == "after"
+        await_checkpoint(2), die_once()
+        job.write("export", lambda file: file.write(b"%d" % counts.whole))
+    """
+    assert job(text, when, hosts=1).status == 0 and (tmp_path / "export").read_text() == "1"
+
+
+def test_the_checkpoint_before_a_loops_end_is_kept_until_the_script_ends(job, tmp_path):
+    text = """
+        job._passage._checkpoints._keep = 1
+        job.track(model, optimizer)
+        for step in job.steps(12):
+            with step:
+                train(step)
+        await_checkpoint(12), job._passage._checkpoints._prune(view()), die_once()
+        print(step.number)
+    """
+    assert job(text, hosts=1).status == 0
+    assert [each.name for each in tmp_path.glob("checkpoints/*/step-*")] == ["step-12"]
+
+
 MEAN = """
     job.track(model, optimizer)
     for epoch in job.phases(range(1, int(sys.argv[1]) + 1)):

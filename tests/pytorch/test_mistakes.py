@@ -162,6 +162,34 @@ def test_an_untracked_scheduler_beside_a_tracked_one_is_refused(job):
     assert_refused(job(text, hosts=1), "scheduler of SGD is not tracked")
 
 
+@pytest.mark.parametrize("is_inner", [False, True])
+def test_an_untracked_head_is_refused_unless_an_inner_loop_steps_it(job, is_inner):
+    text = f"""
+        other = torch.optim.SGD((head := torch.nn.Linear(1, 1)).parameters())
+        job.track(model, optimizer)
+        for step in job.steps(1):
+            with step:
+                head(model(torch.ones(2))).backward()
+                {is_inner} and other.step()
+    """
+    done = job(text, hosts=1)
+    assert (done.status == 0) == ("with its module" not in done.output) == is_inner
+
+
+@pytest.mark.parametrize("seed", ["0", "size"])
+def test_a_later_phases_sampler_needs_another_seed_for_another_size(job, seed):
+    text = f"""
+        job.track(model, optimizer)
+        for size in job.phases([1, 1, 2]):
+            sampler = job.sampler(99, size, seed={seed})
+            for step in job.steps(job.step + 1):
+                with step:
+                    sampler[step.batch], train(step)
+    """
+    done = job(text, hosts=1)
+    assert (done.status, len(done.notes)) == ((1, 2) if seed == "0" else (0, 3))
+
+
 def test_a_sampler_that_divides_only_a_validation_set_is_not_refused(job):
     done = job("""
         torch.utils.data.DistributedSampler(range(9), shuffle=False)

@@ -73,6 +73,7 @@ class Checkpoints:
         self._saved_step: int | None = None
         self.doubted_step: int | None = None  # a twin may have saved it from a wrong state
         self._begun_step: int | None = None  # of the latest save
+        self._is_at_an_end = False  # of a loop, so that a restart may need the one before
         self._has_claimed = self._is_shared = False
         self._steps_in_view = (-1, 0)  # a view's number, and how many
         self._awaits_ledger = False  # it could prune more, if the ledger had caught up
@@ -242,6 +243,7 @@ class Checkpoints:
     ) -> None:
         """Tells the driver once it is done. After a loop's last, there is nothing to go on with."""
         self.wait()
+        self._is_at_an_end = is_last
         if self._saved_step == step:
             return self._runtime.tell(self._runtime.driver.saved, step, True)
         own, self._begun_step = state(), step
@@ -266,6 +268,7 @@ class Checkpoints:
     def finish(self, view: View) -> None:
         """Before the process exits, so that the job leaves no more than it was to keep."""
         self.wait()
+        self._is_at_an_end = False
         self._prune(view)
         deadline_s = time.monotonic() + RECORD_WAIT_S
         while self._awaits_ledger and not self.trouble and time.monotonic() < deadline_s:
@@ -365,7 +368,8 @@ class Checkpoints:
                 ordered = self._ordered()
                 if (ordered.ledger, ordered.lineage) == (view.ledger, view.lineage):
                     self._pruned_by = ordered.recorded
-                    self._awaits_ledger = self._folder.prune(ordered, self._keep)
+                    keep = 2 if self._keep == 1 and self._is_at_an_end else self._keep
+                    self._awaits_ledger = self._folder.prune(ordered, keep)
 
     def _can_prune_further(self) -> bool:
         with suppress(OSError):

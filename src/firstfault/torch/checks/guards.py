@@ -29,7 +29,7 @@ from firstfault.torch.checks.clipping import Probes
 from firstfault.torch.checks.loaders import UntrackedLoaders
 from firstfault.torch.loop.automatic import MANUAL, Automatic
 from firstfault.torch.refusal import RefusalError
-from firstfault.torch.state import snapshot
+from firstfault.torch.state import heap, snapshot
 from firstfault.torch.state.setup import parameters_of
 from firstfault.torch.state.tracked import State
 
@@ -165,6 +165,7 @@ class Guards:
         self._state, self._probes, self._automatic = state, probes, automatic
         self._hooks: dict[object, Any] = {}
         self._known: WeakSet[Optimizer] = WeakSet()  # to be tracked, or to train something else
+        self._strays: WeakSet[Optimizer] = WeakSet()  # of untracked weights with no gradient yet
         self._scalers: WeakSet[Any] = WeakSet()
         self._scheduled: WeakSet[Optimizer] = WeakSet()
         self._plain_scale = torch.amp.GradScaler.scale
@@ -177,6 +178,8 @@ class Guards:
     def begin(self) -> None:
         for optimizer in self._state.optimizers:
             self._check_scheduler(optimizer)
+        with heap.thawed():
+            self._strays = WeakSet(each for each in _live_optimizers() if not _trained_by(each))
         self._hooks["before"] = optimizers.register_optimizer_step_pre_hook(self._before_step)
         self._hooks["after"] = optimizers.register_optimizer_step_post_hook(self._after_step)
 
@@ -201,6 +204,17 @@ class Guards:
         self.loaders.end()
         while self._hooks:
             self._hooks.popitem()[1].remove()
+
+    def check_no_strays(self) -> None:
+        """After a loop's first passes. One that has stepped in those is of an inner loop."""
+        state, strays, self._strays = self._state, list(self._strays), WeakSet()
+        known = {*map(id, (*self._known, *state.optimizers, *state.inner_optimizers()))}
+        for each in strays if not state.own.bare else ():  # which may hold it
+            if id(each) not in known and (weights := _trained_by(each)):
+                held = snapshot.dense([state.tree(), state.parameters()]).values()
+                its = set(map(skeleton.identity, snapshot.dense(weights).values()))
+                if its and its.isdisjoint(map(skeleton.identity, held)):
+                    raise _untracked(f"{type(each).__name__}, with its module,")
 
     def close_passes(self, counts: bool) -> None:
         """A scaler that has looked for an overflow in one replica's gradient must look again."""
@@ -291,6 +305,11 @@ class Guards:
         others = [each for each in self._state.objects if not isinstance(each, torch.nn.Module)]
         leaves = skeleton.leaves([each.state_dict() for each in others])
         return sum(path.endswith(f"[{key!r}]") for path, _ in leaves)
+
+
+def _trained_by(optimizer: Optimizer) -> list[torch.Tensor]:
+    weights = (each for each in parameters_of(optimizer) if isinstance(each, torch.nn.Parameter))
+    return [each for each in weights if each.grad is not None]
 
 
 def _untracked(what: str) -> RefusalError:

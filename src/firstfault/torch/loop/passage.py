@@ -99,10 +99,12 @@ class Passage:
         self._is_worth_exporting = False  # in that case: its state is finite
         self._has_left_one = False
         self._asked = 0  # the total, as the script gave it for its latest loop
-        self._at_phase = b""  # a digest of the shared state as this phase opened
+        self._at_phase = (
+            b""  # a digest of the shared state as this phase opened, or `track` returned
+        )
         self._at_end = b""  # and of all that a writer held as its loop ended
         self.samplers: set[Key] = set()  # that the script has made
-        self._samplers_before: tuple[Key, ...] = ()  # that a rerun's loop had read
+        self._samplers_before: tuple[Key, ...] = ()  # that the last loop or run had read
         self._given_phases: Callable[[], object]
         self._idle: guards.IdleOptimizers
         self.totals = Totals()
@@ -132,6 +134,7 @@ class Passage:
             self._refusal, self._tracked = None, [*shared, *own]
             self._idle = guards.IdleOptimizers()
             self.start.resume(has_loaded_own)
+            self._at_phase = self._digest() if self._runtime.driver.restores else b""
 
     def phases(self, items: Iterable[T]) -> Iterator[T]:
         phases = self._phases(items)
@@ -209,13 +212,19 @@ class Passage:
             self._writes.append(xxhash.xxh3_64_intdigest(bytes(path)))
             if self.start and self.start.has_written(self._writes, path):
                 return False
+        course = self._point.course
+        may_have_left_it_out = self.start and course.ending and not self._has_phases
+        is_lone = may_have_left_it_out and not (course.phase or self._latest) and self._at_phase
+        if is_lone and course.opening_changes and self._at_phase != self._digest():
+            self._go_back()
         return self.is_in_step
 
     def note_sampler(self, key: Key) -> None:
         course = self._point.course
         if self.loop and key not in course.samplers:
             if not self.loop.has_committed:
-                check_cut_as_before(key, self._samplers_before, self.samplers)
+                made = () if self._has_left_one else self.samplers
+                check_cut_as_before(key, self._samplers_before, made)
             course.samplers = *course.samplers[-MAX_SAMPLERS:], key
 
     @property
@@ -309,7 +318,7 @@ class Passage:
             else:
                 total = self.totals.later(point.course, total, self._item)
             item = self._item if self._phase and type(self._item) is int else None
-            changes = bool(self._phase) and self._at_phase != self._digest()
+            changes = bool(self._at_phase) and self._at_phase != self._digest()
             self._latest = position = Position(
                 self._phase,
                 item,
@@ -329,6 +338,7 @@ class Passage:
                 return None
             if start:
                 return self._open_first(start, position, manual)
+            self._samplers_before = point.course.samplers
             point.course.enter(position)
             point.course.is_total_inferred = self.totals.are_inferred
             point.course.total_in_doubt = self.totals.doubt

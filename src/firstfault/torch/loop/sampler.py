@@ -63,7 +63,7 @@ class Sampler:
 
 
 def check_cut_as_before(key: Key, before: Collection[Key], made: Collection[Key]) -> None:
-    """In a rerun's first step. The job counts batches, which only one size turns into samples."""
+    """In a loop's first step. The job counts batches, which only one size turns into samples."""
     for was in () if key in before else set(before).difference(made):
         if was[:_OF_THE_ORDER] == key[:_OF_THE_ORDER]:
             raise RefusalError(

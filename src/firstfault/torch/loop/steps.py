@@ -367,6 +367,7 @@ class Loop:
         state.settle()
         if self._attempts == 1:
             took_s = time.monotonic() - self._began_s
+            self.guards.check_no_strays()
             state.own.find_readers()
             own_state.check_not_cached(state.own.bare)
             point.course.first_passes_s = max(point.course.first_passes_s, took_s)

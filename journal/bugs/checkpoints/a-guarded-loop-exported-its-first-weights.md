@@ -1,0 +1,14 @@
+# A job whose only loop was guarded exported its first weights
+
+**Found by** an independent model tester (clients-n12).
+
+**How it showed.** Pretrained weights were loaded after `track`, and the loop was under `if job.step < TOTAL:`. A restart from its end exported those.
+
+**Cause.** What the lines before a loop do was undone only at that loop, or at its phase's end.
+
+**Fix.** A lone loop now records whether those lines changed the state, as a phase does. If so, and the state has moved by a new
+`job.write`, the job goes back a checkpoint, or a rerun is refused. Loading again there would undo a pruning after the loop instead.
+
+**Cost.** Two more digests as a job starts. A file that the script saves by itself is not seen.
+
+**Tests.** `test_a_restart_that_leaves_out_its_only_loop_exports_what_was_trained`.
