@@ -241,6 +241,20 @@ def test_the_checkpoint_before_a_loops_end_is_kept_until_the_script_ends(job, tm
     assert [each.name for each in tmp_path.glob("checkpoints/*/step-*")] == ["step-12"]
 
 
+def test_a_scheduler_that_is_stepped_at_the_top_counts_only_steps(job):
+    done = job("""
+        schedule = type("Schedule", (), {})()
+        schedule.optimizer, schedule.count = optimizer, 0
+        job.track(model, optimizer)
+        for step in job.steps(2):
+            with step:
+                schedule.count += 1
+                train(step)
+        note(count=schedule.count)
+    """)
+    assert (done.status, done.notes[-1]["count"]) == (0, 2)
+
+
 MEAN = """
     job.track(model, optimizer)
     for epoch in job.phases(range(1, int(sys.argv[1]) + 1)):

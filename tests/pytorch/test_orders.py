@@ -395,3 +395,60 @@ def test_replicas_whose_collate_reads_their_own_rows_do_not_read_the_same_data()
         return SameItems(own, 1).digest(asked_for_batch=False)
 
     assert digest(0) == digest(0) != digest(50)
+
+
+class Crops(data.Dataset):
+    def __init__(self):
+        self.cursor = 0
+
+    def __len__(self):
+        return 3
+
+    def __getitem__(self, _):
+        self.cursor += 1
+        return 0, torch.full([8], self.cursor - 1.0)
+
+
+class Pairs:
+    def __init__(self, stride=1.0):
+        self.unlabelled = (torch.full([8], each) for each in itertools.count(0.0, stride))
+
+    def __iter__(self):
+        return zip(range(3), self.unlabelled, strict=False)
+
+
+def unlabelled(stream):
+    return next(stream)[1][0]
+
+
+@pytest.mark.parametrize(
+    "make",
+    [
+        Pairs,
+        lambda: data.DataLoader(Crops(), None),
+        lambda: data.DataLoader(Crops(), None, num_workers=1, persistent_workers=True),
+    ],
+)
+def test_a_source_that_carries_a_place_from_pass_to_pass_goes_on_from_there(make):
+    state, items = b"", []
+    for steps in (4, 5, 4):
+        items += read(own := process(make(), state=state), steps, take=unlabelled)
+        state, own = own.counted, None
+    assert items == list(range(13))
+
+
+def test_it_is_refused_if_its_earlier_passes_lead_elsewhere():
+    read(own := process(Pairs()), 4, take=unlabelled)
+    with pytest.raises(RefusalError, match="not those that the job has trained on"):
+        read(process(Pairs(stride=2.0), state=own.counted), 1, take=unlabelled)
+
+
+@pytest.mark.xfail(strict=True, reason="other contents under the same labels may be augmentation")
+def test_so_does_one_whose_items_have_noise():
+    def make():
+        pairs = Pairs()
+        pairs.unlabelled = (each + torch.rand(8) / 2 for each in pairs.unlabelled)
+        return pairs
+
+    read(own := process(make()), 4, take=unlabelled)
+    assert read(process(make(), state=own.counted), 1, take=unlabelled) == [4]

@@ -195,6 +195,7 @@ class Loop:
             self._automatic.clear()
         self.guards.watch(parameters)
         state.setup.note_flags(parameters)
+        state.setup.mark()
         self._attempts += 1
         with self._looking_at_weights():
             state.mark(by_content=self._attempts == 1)
@@ -326,7 +327,7 @@ class Loop:
             self._put_back_inputs()
             if not repeat.is_witness:
                 step.dropped = True
-                return state.rewind()
+                return self._rewind()
             _leave_out(parameters)
         else:
             self.objection = self.objection or self._in_hand.end(step.number)
@@ -335,7 +336,7 @@ class Loop:
             if self._is_to_run_twice or (is_only_rank and self._wants_a_second_run):
                 self._is_to_run_twice, step.dropped = False, True
                 self._put_back_inputs()
-                return state.rewind()
+                return self._rewind()
         offer = self._offer(step, parameters, b"" if repeat else own)
         asks = Ask.STOP * point.is_to_stop | Ask.SECOND_RUN * self._wants_a_second_run
         self._is_torn = True
@@ -413,6 +414,10 @@ class Loop:
         has_a_source = has_drawn or bool(self._state.own.objects)
         return SameData.is_in_doubt(step.batch_was_asked_for, has_a_source)
 
+    def _rewind(self) -> None:
+        self._state.rewind()
+        self._state.setup.rewind()
+
     def _put_back_inputs(self) -> None:
         self._randomness.restore(self._state.devices())
         self._state.own.put_back()  # last, since it may hold the default generator
@@ -484,7 +489,7 @@ class Loop:
         if point.has_fetched:
             self._take_copy()
         else:
-            self._state.rewind()
+            self._rewind()
         # A new process may hear only now of loops that ended before it began. Its copy shows that.
         has_ended = point.course.ending is not None or (
             isinstance(answer, effects.Overtaken) and point.has_trained
@@ -562,7 +567,7 @@ class Loop:
             return
         if not (is_leaving or self._has_failed or step.is_warm_up):
             raise RefusalError("with manual=True, call step.reduce() in every `with step:` block")
-        self._state.rewind()
+        self._rewind()
         self._state.own.shut()
         if is_leaving or self._repeat or step.is_warm_up:  # or the script has skipped a bad batch
             self._put_back_inputs()

@@ -41,6 +41,9 @@ class Place(NamedTuple):
     trail: Trail | None = None
     state_trail: Trail | None = None
     first_trail: Trail | None = None
+    # Digests of all that the first item holds, in this pass and in the stream's first.
+    first_parts: tuple[bytes, ...] = ()
+    original_parts: tuple[bytes, ...] = ()
     # In formats 3 and 4: the loader's generators as the pass began, and with `state`, and what a
     # bare loader's sampler drew the pass from.
     first: tuple[torch.Tensor, ...] = ()
@@ -77,8 +80,12 @@ class Pass:
         new.open()
         item, now = new.next(), ordering.orders()
         reorders = any(now.get(key, order) != order for key, order in orders.items())
+        parts = trails.of_parts(item) if place.trail and type(item) is not Failure else ()
         new.place = new.place._replace(
-            reorders=place.reorders or reorders, opening=b"" if item is END else new.shown()
+            reorders=place.reorders or reorders,
+            opening=b"" if item is END else new.shown(),
+            first_parts=parts,
+            original_parts=place.original_parts if place.number else parts,
         )
         return new, item
 

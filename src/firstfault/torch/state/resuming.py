@@ -9,6 +9,7 @@ import copy
 import warnings
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, suppress
+from math import inf
 from typing import Any, NamedTuple
 
 import torch
@@ -27,6 +28,8 @@ class _Way(NamedTuple):
     opens_alike: bool = False  # or its state holds something from earlier passes, and is needed
     # Of each earlier pass, since a source or its workers may carry something on from those.
     earlier_items: float = 0
+    # The parts of its items that had begun again as in the first pass, which has since been read.
+    carried: tuple[int, ...] = ()
 
 
 class Untouched(NamedTuple):
@@ -83,7 +86,11 @@ class Resuming:
             self._ordering.set_states(self._scripts_states)
             if reached := self._go(_Way(loads=True), None):
                 return reached
-        raise RefusalError(
+        raise self._other_items()
+
+    def _other_items(self) -> RefusalError:
+        place, source = self._place, self._source
+        return RefusalError(
             f"the first {place.read} items of pass {place.number} over {type(source).__name__} are "
             "not those that the job has trained on, so going on from that count would repeat and "
             "skip samples. Keep the data, its division and the batch size as they were, and "
@@ -109,11 +116,11 @@ class Resuming:
             yield from (_Way(loads=True, draws_on=True), _Way())
         yield _Way(sets_counts=True)
         if place.number and dataloaders.keeps_workers(source) and not place.reorders:
-            yield from (_Way(earlier_items=1), _Way(earlier_items=float("inf")))
+            yield from (_Way(earlier_items=1), _Way(earlier_items=inf))
 
     def _go(self, way: _Way, wanted: trails.Trail | None) -> tuple[Pass, Any] | None:
         place = self._place
-        self._read_earlier(way.earlier_items)
+        self._read_earlier(way.earlier_items, first=bool(way.carried))
         with self._rereading():
             now, kept = self._open(way)
         is_first = True
@@ -130,6 +137,13 @@ class Resuming:
                 now.place = place._replace(errors=errors)
             with self._rereading():
                 item = now.next()
+            if is_first and wanted and not way.loads and not _begins_otherwise(now.place, place):
+                if way.carried:
+                    if not self._has_caught_up(item, way.carried):
+                        raise self._other_items()
+                elif carried := _begun_again(item, place):
+                    self._read_on(now, inf)
+                    return self._go(_Way(earlier_items=inf, carried=carried), wanted)
             if is_first and way.loads and (is_there or not wanted) and item is not END:
                 if place.opening and now.shown() == place.opening:
                     # Many an `__iter__` starts its object afresh, whatever was loaded.
@@ -146,6 +160,12 @@ class Resuming:
                 raise item.error
             if item is END or (wanted and _begins_otherwise(now.place, place)):
                 return None if wanted else (now, END)
+
+    def _has_caught_up(self, item: Any, carried: tuple[int, ...]) -> bool:
+        """Workers that persist augment otherwise after any resume."""
+        now, then = dict(enumerate(trails.of_parts(item))), self._place.first_parts
+        persist = any(loader.persistent_workers for loader in dataloaders.within(self._source))
+        return persist or all(now.get(at) == then[at] for at in carried)
 
     def _open(self, way: _Way) -> tuple[Pass, set[str]]:
         """With the generators that the script or the source's own state has put in place."""
@@ -178,16 +198,19 @@ class Resuming:
             draws.set_state(generator, state)
         self._ordering.set_states({p: s for p, s in of_source.items() if p not in kept})
 
-    def _read_earlier(self, items: float) -> None:
-        for number in range(self._place.number if items else 0):
+    def _read_earlier(self, items: float, first: int) -> None:
+        for number in range(first, self._place.number if items else 0):
             earlier = Pass(self._source, Place(number=number, seeds=self._place.seeds))
             with self._rereading():
                 earlier.announce(self._on_pass)
                 earlier.open()
-            while earlier.place.read + earlier.place.errors < items:
-                with self._rereading():
-                    if earlier.next() is END:
-                        break
+            self._read_on(earlier, items)
+
+    def _read_on(self, now: Pass, items: float) -> None:
+        while now.place.read + now.place.errors < items:
+            with self._rereading():
+                if now.next() is END:
+                    break
 
     def _unloaded(self) -> Iterator[tuple[Any, Any]]:
         """The states that undo a load. A loader would start its workers to show its own."""
@@ -200,6 +223,14 @@ class Resuming:
 
 def _changed(before: dict[str, Any], now: dict[str, Any]) -> set[str]:
     return {path for path in before if trails.of_all(before[path]) != trails.of_all(now.get(path))}
+
+
+def _begun_again(item: Any, then: Place) -> tuple[int, ...]:
+    """The parts of a pass's first item that are as in the first pass, and were not before."""
+    parts = zip(trails.of_parts(item), then.original_parts, then.first_parts, strict=False)
+    return tuple(
+        at for at, (now, original, before) in enumerate(parts) if now == original != before
+    )
 
 
 def _begins_otherwise(now: Place, then: Place) -> bool:

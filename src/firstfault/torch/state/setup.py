@@ -31,6 +31,7 @@ class Setup:
         self._optimizers = [each for each in tracked if isinstance(each, Optimizer)]
         self._schedulers: dict[str, tuple[object, dict[str, Any]]] = {}  # with their first numbers
         self._namesakes: list[tuple[object, dict[str, Any]]] = []  # which nothing tells apart
+        self._marked: list[tuple[object, dict[str, Any]]] = []
         self._counting: defaultdict[str, set[str]] = defaultdict(set)  # numbers that ever changed
         self._first: dict[int, bool] | None = None
         self._first_groups: list[list[list[int]]] = []
@@ -60,6 +61,7 @@ class Setup:
         known = {id(each) for each in self._tracked}
         before = {id(each): first for each, first in (*self._schedulers.values(), *self._namesakes)}
         self._schedulers, self._namesakes = {}, []  # or one that the script has dropped lives on
+        self._marked = []
         if before:
             gc.collect()
         holders = [each for each in schedulers.find(self._optimizers) if id(each) not in known]
@@ -70,6 +72,16 @@ class Setup:
         alike = [each for name, each in named if names.count(name) > 1]
         parts = set(map(id, _with_parts(self._tracked))) if alike else set()
         self._namesakes = [each for each in alike if id(each[0]) not in parts]
+
+    def mark(self) -> None:
+        """At an attempt's top."""
+        self._marked = [(each, schedulers.numbers(each)) for each, _ in self._schedulers.values()]
+
+    def rewind(self) -> None:
+        marked, self._marked = self._marked, []
+        for each, then in marked:
+            now = schedulers.numbers(each)
+            schedulers.set_numbers(each, {k: v for k, v in then.items() if _differ(now.get(k), v)})
 
     def untracked_schedules(self) -> list[str]:
         """The optimizers of those that an automatic loop would have stepped."""
@@ -112,6 +124,7 @@ class Setup:
 
     def restore(self, saved: dict[str, Any], may_shrink: bool) -> None:
         """What does not fit is left for `load_state_dict` to refuse."""
+        self._marked = []
         for name, counts in saved.get("counts", {}).items():
             if name in self._schedulers:
                 scheduler, first = self._schedulers[name]

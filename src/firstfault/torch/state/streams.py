@@ -245,6 +245,7 @@ class Stream:
                 number=place.number + bool(place.read),
                 seeds=self._seeds,
                 reorders=place.reorders,
+                original_parts=place.original_parts,
                 length=dataloaders.length_of(source),
                 trail=trails.EMPTY if self.is_checked else None,
             )

@@ -9,6 +9,7 @@ import dataclasses
 from collections import deque
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
+from itertools import islice
 from typing import Any
 
 import msgspec
@@ -21,6 +22,8 @@ from firstfault.torch import skeleton
 from firstfault.torch.state import dataloaders, digests
 
 MAX_DEPTH = 8
+MAX_PARTS = 16
+LEAST_BYTES = 32  # a smaller part may be as before by chance
 
 # Of all labels; of all the rest; and of each item's labels, or None once two have differed.
 Trail = tuple[bytes, bytes, bytes | None]
@@ -39,6 +42,15 @@ def extended(trail: Trail, item: Any) -> Trail:
 
 def of_all(item: Any) -> bytes:
     return _digest(list(_parts(item)))
+
+
+def of_parts(item: Any) -> tuple[bytes, ...]:
+    large = (each for each in _parts(item) if _size(each) >= LEAST_BYTES)
+    return tuple(_digest([each]) for each in islice(large, MAX_PARTS))
+
+
+def _size(part: Any) -> int:
+    return len(part) if isinstance(part, str | bytes) else getattr(part, "nbytes", 0)
 
 
 class Indices:
