@@ -29,6 +29,7 @@ class Update(Struct, kw_only=True):
     step: int
     randomness: dict[int, bytes]  # of each replica whose batch counted
     shared: dict[str, float]
+    members: int = 0  # how many batches counted, if that was recorded
     mean: bytes = b""
     change: bytes = b""  # of the weights
     settings: dict[str, float] = {}  # of the optimizers' groups, at the next top
@@ -61,7 +62,7 @@ class Updates:
             means = (each.grad for each in averaged if each.grad is not None)
             dense = [each.coalesce().values() if each.is_sparse else each for each in means]
             update.mean = sample(dense, with_norms=True).tobytes()
-            self._now = update
+            self._now, update.members = update, len(update.randomness)
             self._weights = sample(state.parameters())
 
     def applied(self, state: State) -> None:
@@ -74,6 +75,7 @@ class Updates:
         if (then := self.expected) is None:
             return
         is_same_step = (then.loop, then.step, then.shared) == (now.loop, now.step, now.shared)
+        is_same_step &= then.members in (0, now.members)
         if not (is_same_step and now.mean and _apart(then.mean, now.mean) <= ALIKE):
             self._conclude(f"the update of step {now.step} is unchecked, since its mean is another")
         elif _apart(then.change, now.change) > self._limit(then, now):
