@@ -1,10 +1,11 @@
 """What one coordinator alone fails to hear is no ground for a plan, and no save is cut short."""
 
 import pytest
+from msgspec.structs import replace
 
 from firstfault import records
 from firstfault.job.view import Checkpoint
-from firstfault.wire.messages import Unheard
+from firstfault.wire.messages import Duty, Unheard
 from tests.decider.site import Site
 from tests.decider.test_rollbacks import plans
 from tests.decider.test_spares import Racks
@@ -100,3 +101,36 @@ def test_no_coordinator_vouches_for_a_spare_that_the_job_cannot_reach():
     roster, now_s = site._decider._roster, site._now().mono_s
     roster.hear_peer("c1", Unheard({}, asks=("spare0", "spare1")), now_s)
     assert list(roster.word_for_peers({}, site.state, now_s).ready) == ["spare1"]
+
+
+def test_a_coordinator_that_wakes_does_not_take_the_job_for_stopped():
+    site = Site.training(spares=6)
+    site.break_gpu("h0", "h2")
+    site._decider._roster.motion.hear = lambda *_: None  # all wait across replicas, as is usual
+    site._now_s += 7
+    site.wait(0.1)
+    site.ask(records.Evict(("h5",)))
+    assert plans(site) == [("partial", (0, 1))]
+
+
+def test_a_coordinator_that_wakes_places_no_spare_that_it_heard_only_before():
+    site = Site.training(pp=1, spares=1)
+    site._now_s += 20
+    site.wait(0.1)  # its last heartbeat was queued
+    site.lose_agent("spare0")
+    roster = site._decider._roster
+    roster.hear_peer("c1", Unheard({}, asks=("spare0",)), site._now_s)
+    assert roster.word_for_peers({}, site.state, site._now_s).ready == {}
+    site.break_gpu("h1")
+    assert [(plan.moves, plan.parked) for plan in site.state.plans] == [({1: ""}, (1,))]
+
+
+def test_a_heartbeat_from_before_the_request_cuts_no_save_short():
+    site = one_sits_out()
+    old = replace(site._beat("h1"), duties=(Duty(0, 0, "training", 0, 25),))
+    site.post("h3")
+    site.wait(0.3)
+    site._decider._roster.beats["h1"], usual = old, site._beat
+    site._beat = lambda host: old if host == "h1" else usual(host)
+    site.wait(1)
+    assert has_saved(site)

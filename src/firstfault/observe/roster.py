@@ -57,6 +57,7 @@ class Roster:
         self._name = name
         self._heard_at_s: dict[str, float] = {}  # longest silent first
         self._heard_any_at_s = now_s
+        self._queued_until_s = -inf  # what it had heard by then may be from before its last pause
         self._back_at_s: dict[str, float] = {}  # when each host's latest silence ended
         self._away_until_s: dict[str, float] = {}  # the same, if the silence was the host's own
         self._alive_until_s: dict[str, float] = {}  # by probes, since its last heartbeat
@@ -87,6 +88,7 @@ class Roster:
             raise ValueError(f"more than {MAX_HOSTS} hosts have sent heartbeats")
         if (deaf_s := now_s - self._heard_any_at_s) > self.patience_s:
             self.listening_since_s = now_s
+            self._queued_until_s = now_s + self.fresh_s / 2 if self.beats else -inf
             for other in heard_at_s:
                 heard_at_s[other] = min(now_s, heard_at_s[other] + deaf_s)
             if deaf_s >= SHORTEST_OUTAGE_S:  # they may all have lost power
@@ -174,9 +176,11 @@ class Roster:
     def has_heard_enough(self, hosts: Iterable[str], now_s: float) -> bool:
         """A coordinator that has just started or woken does not know which spares are ready."""
         listened_s = now_s - self.listening_since_s - BEAT_SLACK * self.timing.heartbeat_s
-        return listened_s >= RECONNECT_S or (
-            listened_s >= 0 and all(h in self.beats for h in hosts)
-        )
+        return listened_s >= RECONNECT_S or (listened_s >= 0 and all(map(self._is_anew, hosts)))
+
+    def _is_anew(self, host: str) -> bool:
+        """Whether its latest heartbeat was sent after this coordinator's last pause."""
+        return host in self.beats and self._heard_at_s[host] > self._queued_until_s
 
     def hear_peer(self, peer: str, word: Unheard, now_s: float) -> None:
         self._peers[peer] = now_s, word
@@ -187,7 +191,8 @@ class Roster:
         pool = (h for h in late if h in state.known and h not in state.aside)
         asks = tuple(host for host in pool if not (state.running and host in state.places))
         asked = (host for _, _, word in self._lately_said(now_s) for host in word.asks)
-        heard = (host for host in asked if host not in late and host not in self.stranded)
+        current = () if self.is_deaf(now_s) else filter(self._is_anew, asked)
+        heard = (host for host in current if host not in late and host not in self.stranded)
         ready = (host for host in heard if self._is_ready(host, state, state.job, now_s))
         return Unheard(silent_s, asks, {host: self.beats[host].code for host in ready})
 
@@ -206,8 +211,11 @@ class Roster:
 
     def may_be_backlog(self, host: str, now_s: float) -> bool:
         """Whether a heartbeat may have been queued, in a cut or while this process was paused."""
-        back_at_s = max(self.listening_since_s, self._back_at_s.get(host, -inf))
-        return now_s - back_at_s < self.fresh_s / 2
+        return self.followed_s(host, now_s) < self.fresh_s / 2
+
+    def followed_s(self, host: str, now_s: float) -> float:
+        """Since the latest gap in hearing it, whichever end that was due to."""
+        return now_s - max(self.listening_since_s, self._back_at_s.get(host, -inf))
 
     def probes_of(self, host: str, now_s: float) -> dict[str, Probe]:
         """How it now responds on the training network, by prober."""

@@ -42,7 +42,9 @@ def may_need_a_save(state: JobState, plan: Plan | Hold | None) -> bool:
 
 
 def _may_move_unseen(state: JobState, roster: Roster, now_s: float) -> bool:
-    missed = state.replicas_on(roster.missed_only_here(state, now_s))
+    blind_s = STOPPED_S + roster.motion.step_s(roster.timing)  # only a step may show it
+    just_back = (host for host in state.places if roster.followed_s(host, now_s) < blind_s)
+    missed = state.replicas_on(roster.missed_only_here(state, now_s).union(just_back))
     return roster.is_deaf(now_s) or any(map(state.view.trains, missed))
 
 

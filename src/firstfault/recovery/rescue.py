@@ -56,7 +56,7 @@ class Rescues:
     def _step_held(self, replica: int, now_s: float) -> int:
         """0 unless all its ranks have applied one step, and have not stopped in the next.
 
-        A host that only others hear is taken to hold it. If it does not, they will make the plan.
+        A host that only others hear, or whose word here may be old, is taken to hold it.
         Once the replica has been asked, so is any that is unheard, since a save needs no agent.
         """
         state, roster = self._state, self._roster
@@ -65,6 +65,9 @@ class Rescues:
         for place in state.topology.places_of(replica):
             host = state.view.holder(state.job, place)
             if roster.is_heard(host, now_s):
+                is_old = is_asked and roster.beats[host].slot < state.rescue_asked
+                if is_old or roster.may_be_backlog(host, now_s):
+                    continue
                 duty = roster.duty(host, replica, state)
             elif is_asked or roster.may_be_heard_elsewhere(host, now_s):
                 continue

@@ -56,6 +56,7 @@ class JobState(Identity):
         self.checkpoint_path = b""  # of this job's folder, once it has trained
         self._furthest_step = -1  # of this job's checkpoints, as a restart may go back past one
         self.rescue_step = 0  # that the view's rescuer was asked to save
+        self.rescue_asked = 0  # `slot` at that time
         self.writers: dict[str, int] = {}  # host -> `slot` when its replica first was the lowest
         self.full_restarts = 0  # in a row, with no progress between
         self.restarts = 0  # full ones of this job, in all
@@ -217,7 +218,7 @@ class JobState(Identity):
             case records.Regroup():
                 self._next_view(True)
             case records.Rescue():
-                self.rescue_step = record.step
+                self.rescue_step, self.rescue_asked = record.step, self.slot
                 self._next_view(False, rescuer=record.replica)
             case records.Admit():
                 self.replicas.admit(record.replicas, view)
