@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from firstfault import records
 from firstfault.job.view import Checkpoint
+from firstfault.recovery.requests import Refused
 from firstfault.wire.messages import Duty, Unheard
 from tests.decider.site import Site
 from tests.decider.test_rollbacks import plans
@@ -134,3 +135,15 @@ def test_a_heartbeat_from_before_the_request_cuts_no_save_short():
     site._beat = lambda host: old if host == "h1" else usual(host)
     site.wait(1)
     assert has_saved(site)
+
+
+def test_a_diagnosis_is_refused_only_for_a_host_that_a_majority_misses():
+    site = Site.training()
+    site._decider.set_coordinators(THREE)
+    site.lose_agent("spare0")
+    site.wait(3)
+    site.ask(records.QueueDiagnosis(("spare0",)))
+    site._decider.on_unheard("c1", Unheard({"spare0": 5.0}), site._now())
+    for host in ("spare0", "a-typo"):
+        with pytest.raises(Refused, match="no agent is heard"):
+            site.ask(records.QueueDiagnosis((host,)))

@@ -65,7 +65,8 @@ def resolve(
             placed = (host for host in request.hosts if state.runs_ranks(host))
             _refuse("only idle hosts are tested, so first evict", placed)
             unheard = (host for host in request.hosts if not roster.is_heard(host, now_s))
-            _refuse("no agent is heard on", unheard)
+            elsewhere = {h for h in state.known if roster.may_be_heard_elsewhere(h, now_s)}
+            _refuse("no agent is heard on", (host for host in unheard if host not in elsewhere))
         case records.StopJob():
             return _stop(request, state, roster)
         case records.Evict():

@@ -22,7 +22,7 @@ def scenario(s, control):
     s.need(s.call("c0", "/v1/actions/evict", {"hosts": ["h0"]})[0] == 200, "refused")
     time.sleep(3)
     s.need(not s.plans(began), "the eviction did not wait")
-    for turn in range(1, 9):
+    for turn in range(1, 9):  # noqa: B007
         if "--restart" in sys.argv:
             s.kill("c2"), s.start("c2")
             until(lambda: s.healthy("c2"), 30)
