@@ -61,6 +61,7 @@ class Roster:
         self._back_at_s: dict[str, float] = {}  # when each host's latest silence ended
         self._away_until_s: dict[str, float] = {}  # the same, if the silence was the host's own
         self._alive_until_s: dict[str, float] = {}  # by probes, since its last heartbeat
+        self.outlived: dict[str, int] = {}  # as in `Unheard`, by this coordinator or another
         self._peers: dict[str, tuple[float, Unheard]] = {}  # each one's latest, and when
 
     def set_timing(self, timing: Timing) -> None:
@@ -184,6 +185,7 @@ class Roster:
 
     def hear_peer(self, peer: str, word: Unheard, now_s: float) -> None:
         self._peers[peer] = now_s, word
+        self.outlived |= word.outlived
 
     def word_for_peers(self, silent_s: dict[str, float], state: Recorded, now_s: float) -> Unheard:
         """A spare that only this coordinator misses is as good as any, and the others can tell."""
@@ -194,7 +196,8 @@ class Roster:
         current = () if self.is_deaf(now_s) else filter(self._is_anew, asked)
         heard = (host for host in current if host not in late and host not in self.stranded)
         ready = (host for host in heard if self._is_ready(host, state, state.job, now_s))
-        return Unheard(silent_s, asks, {host: self.beats[host].code for host in ready})
+        outlived = {host: ns for host, ns in self.outlived.items() if host in silent_s}
+        return Unheard(silent_s, asks, {host: self.beats[host].code for host in ready}, outlived)
 
     def _lately_said(self, now_s: float) -> list[tuple[str, float, Unheard]]:
         """By each peer, with its age."""

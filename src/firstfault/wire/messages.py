@@ -240,3 +240,5 @@ class Unheard(Struct, frozen=True, array_like=True, gc=False, tag="unheard"):
     silent_s: dict[str, float]
     asks: tuple[str, ...] = ()  # idle hosts that it does not hear: are they ready for a place?
     ready: dict[str, str] = {}  # those that it was asked about and are, each with its code
+    # Hosts that it misses only since after a plan ended their ranks, each with that plan's stamp.
+    outlived: dict[str, int] = {}
