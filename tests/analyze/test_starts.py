@@ -21,6 +21,11 @@ def test_an_earlier_order_to_stop_makes_no_teardown_of_the_last_failure(tmp_path
     assert score(job, analyze(job.write(tmp_path)).verdict) == "right"
 
 
+def test_such_an_order_ends_its_start_in_a_file_with_no_labels_too(tmp_path):
+    job = with_addition("one_host_has_another_nccl", an_earlier_preemption, 103)
+    assert (job.layout, score(job, analyze(job.write(tmp_path)).verdict)) == ("one file", "right")
+
+
 @pytest.mark.parametrize("old", ["IndexError: 4", ECC])
 def test_a_host_that_shows_only_the_first_of_two_runs_is_not_convicted(tmp_path, old):
     files = {

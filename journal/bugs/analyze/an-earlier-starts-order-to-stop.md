@@ -11,7 +11,8 @@
 a group and failed look-ups were read from all starts. The doubt about a host that shows one run was applied by one rule.
 
 **Fix.** `starts.py` decides once whether a line is of the last start, an earlier one, or either, and the rules ask it. An order to stop
-that is repeated after a launch counts from its latest place.
+that is repeated after a launch counts from its latest place. In a file with no labels, such an order now also ends a start, which the
+property test showed over 20 fresh seeds.
 
 **What stays outside it.** `runs.py` drops whole files, and `restarts.py` parts of a file. Both come before any rule, so no two rules can
 differ on them. They cannot wait: repeats are folded as a file is read, and an earlier job's files would upset the placing of ranks, which

@@ -115,7 +115,7 @@ class _Condenser:
         self.section = NOBODY  # in a file that was joined from several
         self._ras = ras.Report()
         self._launched: dict[object, int] = {}  # the line of each label's latest launch
-        self._last_report = ""  # of a failure, by torchrun
+        self._last_report = ""  # of a failure or an order to stop, by torchrun
         self._whos: dict[tuple[object, ...], Who] = {}
         self._paces: dict[object, _Pace] = {}
         self._anyone = _Pace(0)  # stands in for those that log no steps: the job needs them too
@@ -206,9 +206,10 @@ class _Condenser:
         else:
             self._repeat(note, voice, is_error, number, line)
         note.reading, note.of_a_thread = reading, bool(heading)
-        if is_exit and "local_rank" in fields and not depends_on_others:
+        is_an_order = _is_an_order_to_stop(note)
+        if is_an_order or (is_exit and "local_rank" in fields and not depends_on_others):
             self._last_report = line
-        if depends_on_others or heading or _is_an_order_to_stop(note):
+        if depends_on_others or heading or is_an_order:
             return None
 
         def again(number: int, line: str) -> bool:
