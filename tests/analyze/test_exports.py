@@ -70,6 +70,18 @@ def test_a_journal_with_its_latest_line_first_may_have_a_heading(tmp_path, head)
     assert judged(tmp_path, files) == ("attributed", (BROKEN,))
 
 
+@pytest.mark.parametrize("zone", ["UTC", "CEST", "+04"])
+@pytest.mark.parametrize("has_an_xid", [False, True])
+def test_a_journal_with_full_dates_keeps_its_hosts(tmp_path, zone, has_an_xid):
+    plain = zip(HOSTS, logs({2: dies("KeyError: 1")}).values(), strict=True)
+    rows = [f"{host} torchrun[44]: {x}" for host, lines in plain for x in lines]
+    rows += [f"{BROKEN} kernel: {XID}"] * has_an_xid
+    files = {"all.txt": [f"Mon 2026-05-04 09:00:44 {zone} {row}" for row in rows]}
+    verdict = analyze(saved(tmp_path, files)).verdict
+    assert (verdict.outcome, verdict.hosts) == ("attributed", (BROKEN,))
+    assert (verdict.claim == "fault") == has_an_xid
+
+
 @pytest.mark.parametrize("key", ["content", "text"])
 def test_a_record_in_a_row_of_json_whose_key_is_content(tmp_path, key):
     row = json.dumps({"level": "error", key: xid()})

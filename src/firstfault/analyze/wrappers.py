@@ -29,6 +29,7 @@ _UNDER_A_RULE = re.compile(_DATA["under_a_rule"], re.ASCII)
 _HEADER = re.compile(_DATA["header"])
 _STAMPED = re.compile(_DATA["stamped"], re.ASCII)
 _JOURNALS_HEAD = re.compile(_DATA["journals_head"])
+_FULL_DATE = re.compile(_DATA["journals_full_date"], re.ASCII)
 _LEVEL = re.compile(_DATA["levels"], re.IGNORECASE)
 _YEAR = re.compile(r"(?<![\d.+-])20\d\d")
 _EPOCH = re.compile(r"\d{10,19}(?:\.\d{1,9})?", re.ASCII)
@@ -50,7 +51,7 @@ def unwrapped(lines: Iterator[str]) -> tuple[Iterator[str], bool]:
         return _oldest_first(map(_from_json, lines))
     if (header := _HEADER.fullmatch(first)) and _holds_messages(header):
         return _oldest_first(_from_csv(lines, header["between"]))
-    if _STAMPED.match(first) or _JOURNALS_HEAD.match(first):
+    if _STAMPED.match(first) or _FULL_DATE.match(first) or _JOURNALS_HEAD.match(first):
         return _oldest_first(map(_from_plain, lines))
     if _RULE.fullmatch(first):
         return _ruled_sections(lines), False
@@ -134,6 +135,9 @@ def _ruled_sections(lines: Iterator[str]) -> Iterator[str]:
 
 
 def _from_plain(line: str) -> _Row:
+    if full := _FULL_DATE.match(line):
+        zone = "+0000" if full["zone"] == "UTC" else ""
+        line = f"{full['day']}T{full['time']}{zone}{line[full.end() :]}"
     return line, line if _STAMPED.match(line) else ""
 
 
