@@ -33,9 +33,23 @@ def test_a_dead_host_that_another_faults_plan_replaced_is_named_by_new_coordinat
     assert named_at_s(play(*faults, restart, duration_s=80, spares=2), "h3") <= 5 + 60
 
 
+@pytest.mark.parametrize("dies_at_s", [4.0, 9.0])
+def test_new_coordinators_name_a_host_that_left_only_if_it_was_not_heard_since(dies_at_s):
+    faults = fault("gpu_fatal", "h2", at_s=5.0), fault("host_crash", "h3", at_s=dies_at_s)
+    outcome = play(*faults, *in_turn(12.0)[:3], duration_s=85, spares=2)
+    assert [each.hosts for each in outcome.verdicts] == [["h2"], ["h3"]][: 1 + (dies_at_s < 5)]
+
+
 @pytest.mark.parametrize(("last_s", "plans"), [(75, 0), (200, 1)])
 def test_the_last_port_to_return_from_a_whole_outage_gets_the_stall_limit_again(last_s, plans):
     rest = fault("nic_down", "h0..h4", "spare0", "spare1", at_s=5.0, for_s=55)
     last = fault("nic_down", "h5", id="last", at_s=5.0, for_s=last_s)
     outcome = play(rest, last, duration_s=125, dp=3, spares=2)
     assert [plan.at_s >= 5 + 55 + 50 for plan in outcome.plans] == [True] * plans
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody remembers hearing it")
+def test_a_spare_that_is_switched_off_is_not_named_though_all_coordinators_restart():
+    faults = fault("gpu_fatal", "h2", at_s=5.0), fault("host_crash", "h3", at_s=9.0)
+    restart = fault("coord_crash", "all", at_s=12.0, for_s=1.0)
+    assert len(play(*faults, restart, duration_s=80, spares=2).verdicts) == 1

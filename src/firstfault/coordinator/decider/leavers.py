@@ -28,16 +28,20 @@ class Leavers:
                 self._left_at_s[host] = now_s
 
     def describe(self, unheard_s: dict[str, float], now: Now) -> tuple[Silence, ...]:
-        now_s = now.mono_s
-        left_ns = self._dates.left_ns
-        for host in sorted(left_ns.keys() - self._roster.beats.keys()):  # before it could be heard
+        now_s, roster, left_ns = now.mono_s, self._roster, self._dates.left_ns
+        outlived = {host: ns for host, ns in roster.outlived.items() if left_ns.get(host) == ns}
+        for host in sorted(left_ns.keys() - roster.beats.keys()):  # before it could be heard
             self._left_at_s.setdefault(host, now_s - max(0, now.wall_ns - left_ns[host]) / 1e9)
+            if host in outlived:  # by another coordinator's word
+                del self._left_at_s[host]
         self._left_at_s = {
             host: at_s for host, at_s in self._left_at_s.items() if self._is_open(host, at_s, now_s)
         }
+        heard = (host for host in left_ns if host in roster.beats and host not in self)
+        roster.outlived = outlived | {host: left_ns[host] for host in heard}
         ours = {host: unheard_s[host] for host in self._left_at_s if host in unheard_s}
-        roster = self._roster  # a host whose kernel answers may have only a stalled agent
         silences = roster.silences(ours, now_s)
+        # A host whose kernel answers may have only a stalled agent.
         return tuple(s for s in silences if s.for_s and not roster.kernel_answers(s.host, now_s))
 
     def _is_open(self, host: str, left_at_s: float, now_s: float) -> bool:
