@@ -160,15 +160,17 @@ def test_a_stop_by_a_replica_that_does_not_save_outlasts_a_restart(job):
     assert (done.status, done.notes[-1]["step"]) == (0, 11)
 
 
-def test_an_automatic_block_leaves_no_gradient(job):
+def test_no_later_pass_adds_to_an_automatic_blocks_gradient(job):
     text = """
         job.track(model, optimizer)
         for step in job.steps(1):
             with step:
                 train(step)
-        note(is_clear=model.weight.grad is None)
+            model(torch.ones(2)).backward()
+            own = model.bias.grad.item()
+        note(found=[own, model.bias.grad is None])
     """
-    assert job(text, hosts=1).notes[-1]["is_clear"]
+    assert job(text, hosts=1).notes[-1]["found"] == [1, True]
 
 
 def test_a_rerun_that_leaves_out_its_ended_phases_by_name_is_refused(job):

@@ -440,3 +440,17 @@ def test_a_division_of_64_bit_gradients_is_not_taken_for_clipping():
         parameter.grad /= 3
         changes.append(probes.change())
     assert not shows_clipping(sorted(changes, key=lambda each: each.factors[0]))
+
+
+@pytest.mark.parametrize("limit", [0.1, 1000])
+@pytest.mark.parametrize("clip", [torch.nn.utils.clip_grad_norm_, torch.nn.utils.clip_grad_value_])
+def test_clipping_that_bites_is_seen_though_the_script_has_set_the_gradient(clip, limit):
+    model, changes = torch.nn.Linear(8, 1), []
+    for scale in (1, 2):
+        (guards := Guards(State([model], []), probes := Probes(True), None, id)).begin()
+        guards.watch([model.weight])
+        model.weight.grad = scale * torch.arange(8.0)[None]
+        clip(model.parameters(), limit)
+        guards.end()
+        changes.append(probes.change())
+    assert shows_clipping(changes) == (limit < 1)

@@ -6,6 +6,8 @@
 
 **Cause.** A gradient is noted by the hook of a backward pass, and assigning one runs no hook.
 
-**Fix.** None yet. Wrapping `clip_grad_norm_` would miss a script that has imported it by name, and has not been tried.
+**Fix.** They are also noted as one of PyTorch's clipping functions begins. We wrap the helper that all of those call, since a
+script may have imported them by name. Clipping by hand of a gradient that was set by hand still leaves no trace: the first
+values that we can see are its result.
 
-**Tests.** The case clients-n16.
+**Tests.** `test_clipping_that_bites_is_seen_though_the_script_has_set_the_gradient`.

@@ -6,6 +6,9 @@
 
 **Cause.** Only the next attempt cleared them, though the manual says that leaving the block does.
 
-**Fix.** It now does.
+**Fix.** They are cleared as the next backward pass reaches them, and at the loop's end.
 
-**Tests.** `test_an_automatic_block_leaves_no_gradient`.
+**What failed.** Clearing them as the block ends broke one of our own tests, which reads them after it, as a script that logs
+their norm would.
+
+**Tests.** `test_no_later_pass_adds_to_an_automatic_blocks_gradient`.

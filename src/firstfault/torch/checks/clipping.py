@@ -65,6 +65,10 @@ class Probes:
             if self._is_touched or self._attempts.bit_count() == 1:
                 self._peaks[parameter] = _peaks_of(skeleton.local(parameter.grad).detach())
 
+    def note_the_rest(self) -> None:
+        for parameter in self._indices.keys() - self._noted.keys():
+            self.note(parameter)
+
     def change(self) -> Change:
         factors: dict[int, tuple[float, float]] | None = {}
         changed, nonzero = [], {}

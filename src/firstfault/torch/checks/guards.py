@@ -20,6 +20,7 @@ from typing import Any
 from weakref import WeakSet
 
 import torch
+from torch.nn.utils import clip_grad
 from torch.optim import Optimizer
 from torch.optim import optimizer as optimizers
 from torch.utils.data import Dataset
@@ -170,6 +171,7 @@ class Guards:
         self._scheduled: WeakSet[Optimizer] = WeakSet()
         self._plain_scale = torch.amp.GradScaler.scale
         self._plain_unscale = torch.amp.GradScaler.unscale_
+        self._plain_group = clip_grad._group_tensors_by_device_and_dtype
         self._unscaled: list[tuple[Any, Optimizer]] = []  # by a scaler, before `reduce()`
         self.loaders = UntrackedLoaders()
         self.is_before_reduce = False
@@ -194,6 +196,13 @@ class Guards:
             if self.is_before_reduce and scaler.is_enabled():
                 self._unscaled.append((scaler, optimizer))
 
+        def group(*arguments: Any, **options: Any) -> Any:
+            """Each way to clip calls this first. No hook shows a gradient that is set by hand."""
+            if not torch.compiler.is_compiling() and self.is_before_reduce:
+                self._probes.note_the_rest()
+            return self._plain_group(*arguments, **options)
+
+        clip_grad._group_tensors_by_device_and_dtype = group
         torch.amp.GradScaler.scale, torch.amp.GradScaler.unscale_ = scale, unscale
         if not self._state.own.objects:
             self.loaders.begin()
@@ -201,6 +210,7 @@ class Guards:
     def end(self) -> None:
         torch.amp.GradScaler.scale = self._plain_scale
         torch.amp.GradScaler.unscale_ = self._plain_unscale
+        clip_grad._group_tensors_by_device_and_dtype = self._plain_group
         self.loaders.end()
         while self._hooks:
             self._hooks.popitem()[1].remove()
@@ -233,6 +243,10 @@ class Guards:
         for each in parameters:
             if each.requires_grad and each.is_leaf and each not in self._hooks:
                 self._hooks[each] = each.register_post_accumulate_grad_hook(self._after_backward)
+                if self._automatic:
+                    self._hooks[id(each), "before"] = each.register_hook(
+                        self._automatic.before_backward
+                    )
 
     def _after_backward(self, parameter: torch.Tensor) -> None:
         skeleton.place_gradient(parameter)

@@ -32,6 +32,7 @@ class Automatic:
         ]
         self._empty_steps: int | None = 0  # None once any step has had a gradient
         self.is_stepping = self._is_suspect = self._had_a_gradient = False
+        self._are_spent = False  # the gradients
         if not self._optimizers:
             raise RefusalError(
                 "track() was given no torch.optim.Optimizer; for a wrapper or an update of your "
@@ -75,12 +76,19 @@ class Automatic:
     def update(self, number: int) -> None:
         self._check_gradients(number)
         self._step_optimizers()
+        self._are_spent = True
         self.check_schedules()
         for scheduler in self._schedulers:
             scheduler.step()
         self.note_schedules()
 
+    def before_backward(self, _: torch.Tensor) -> None:
+        """The lines after a block may read its gradients, but a pass there must not add to them."""
+        if self._are_spent:
+            self.clear()
+
     def clear(self) -> None:
+        self._are_spent = False
         for parameter in self._state.parameters():
             parameter.grad = None
 

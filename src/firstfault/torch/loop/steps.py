@@ -544,8 +544,6 @@ class Loop:
         if self._point.withheld:
             self._point.withheld.end()
         self._updates.applied(self._state)
-        if self._automatic:
-            self._automatic.clear()
         course.step += 1
         step.committed, self.has_committed, self._is_torn = True, True, False
         self._point.show()
@@ -589,6 +587,7 @@ class Loop:
         if self._automatic and point.holds_state:
             self._automatic.check_schedules()
             self._automatic.check_has_trained()
+            self._automatic.clear()
         runtime.position.end_passes()
         self._checkpoints.wait()
         if was_in_step := point.holds_state:
