@@ -154,6 +154,12 @@ def test_a_links_error_hides_no_dead_gpu_and_an_echo_does_not_convict_later(site
     assert site.post("b", link, dead) == [dead]
 
 
+def test_an_echo_with_no_stamp_that_is_posted_again_only_starts_a_diagnosis(site):
+    site.post("a", LINK)
+    site.record(records.SetAside(echoes={"h0": "h1"}, echoes_to_ns=NOW_NS))
+    assert site.is_in_doubt("b", LINK) and site.post("b", LINK) == []
+
+
 def test_a_stamped_record_has_the_id_that_the_last_release_gave_it():
     posted = Posted(id="a", host="h0", lines=(f"Jan  1 00:04:00 h0 {XID}",))
     assert [event.id for event in posting.events(posted, 0, 1, NOW_NS)] == [

@@ -183,6 +183,20 @@ def test_spares_behind_a_bad_switch_convict_nobody(has_an_idle_neighbour):
     assert pool.state.host_state("h3") == "probation"
 
 
+def test_a_host_that_was_tested_unfenced_and_failed_with_the_spares_waits_for_a_pass():
+    def outcome(host, test):
+        return "failed" if is_bad and test.peer and "h3" in (host, test.peer) else "passed"
+
+    pool, is_bad = Pool(outcome, spares=4), True
+    pool.fail(verdict("h3", sound=True))
+    assert not pool.state.aside
+    pool.run(10)
+    assert "h3" not in pool.state.pool() and to_be_drained(pool) == []
+    is_bad = False
+    pool.run(30)
+    assert "h3" in pool.state.pool()
+
+
 @pytest.mark.xfail(strict=True, reason="a host that hides its fault leaves the same record")
 def test_two_ambiguous_verdicts_that_share_a_sound_host_do_not_keep_it_out():
     cluster = back_after(either("h2", "h3"))

@@ -45,3 +45,4 @@ class Conclusion(Struct, frozen=True):
 
     outcome: Literal["passed", "failed", "inconclusive"]
     reason: str
+    fences: bool = False  # inconclusive, but tests did fail, so it gets no place until it passes

@@ -251,6 +251,8 @@ class Hosts:
             if why := record.aside.get(host):
                 failure = Reason("diagnosis", why.reason, wall_ns, why.incident, why)
                 self.standings.add(host, failure)
+            elif found.fences and self._is_in_service(host):
+                self._queue(records.QueueDiagnosis((host,), found.reason, True), wall_ns, False)
             elif found.outcome == "passed" and fences and fences[-1].slot < diagnosis.slot:
                 self._bring_back(host, FENCED, wall_ns)
 

@@ -117,7 +117,8 @@ class Trial:
             if was_cut:
                 return Conclusion("inconclusive", f"{failed}, but the network was cut meanwhile")
             if all(peer in far for peer in sound):
-                return Conclusion("inconclusive", f"{failed}, but those spares may share a switch")
+                why = f"{failed}, but those spares may share a switch"
+                return Conclusion("inconclusive", why, fences=True)
             return Conclusion("failed", f"{failed}, and theirs pass")
         if not is_reached:
             return Conclusion("inconclusive", "no other host was shown to reach it")

@@ -142,6 +142,7 @@ def voided(posted: Posted, stored: Sequence[Event], state: JobState) -> list[Eve
         if state.is_void(replace(each, fault=Fault("device")))
         if each.incarnation == own
         or _is_stamped(each.text)
+        or each.slot >= state.released.get(posted.host, 0)  # a link's, which was explained
         or _is_repeated(earlier[each.text], releases)
     ]
 
