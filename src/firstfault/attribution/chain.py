@@ -172,6 +172,9 @@ def _came_after(facts: Facts, draft: Draft, then: Position) -> bool:
         window_s = max((position.still_s for position in dead), default=0.0)
     elif now.state == "failed":
         return False  # it reports no more, so its wait may be any age
+    elif proof.shape == "unreachable":  # its probes may have begun to fail in their senders' cut
+        silent = filter(None, map(facts.silences.get, draft.hosts))
+        window_s = min([window_s, *(each.for_s for each in silent)])
     return window_s >= now.still_s - then.still_s / 2
 
 
