@@ -518,10 +518,10 @@ class Agent:
         )
 
     def _has_only_its_status(self, process: Process) -> bool:
-        """As an unchanged script has. A replacement is wanted by others, so it must join them."""
-        began_with_all = process.generation == self._view.lineage
+        """As an unchanged script has. A rank that is started again has work left to do."""
+        is_first = process.generation == self._view.first_epoch
         is_old = (process.rank, process.generation) in self._from_first_release
-        return is_old or (began_with_all and not self._supervisor.has_published(process))
+        return is_old or (is_first and not self._supervisor.has_published(process))
 
     def _record_fault(self, process: Process, ending: Ending, now: Now) -> None:
         if self._hardware.fatal_epoch == self._recorder.epoch:
