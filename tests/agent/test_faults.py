@@ -234,10 +234,10 @@ def test_a_host_is_no_spare_until_its_health_check_passes():
     assert driver.beat.healthy
 
 
-@pytest.mark.parametrize(("generation", "faults"), [(0, 0), (1, 1)])
-def test_a_script_may_end_before_it_joins_unless_it_is_a_replacement(generation, faults):
+@pytest.mark.parametrize(("generation", "lineage", "faults"), [(0, 0, 0), (1, 0, 1), (1, 1, 1)])
+def test_a_script_may_end_before_it_joins_unless_it_is_a_replacement(generation, lineage, faults):
     driver = Driver()
-    view = View(number=generation, epoch=generation, generations={0: generation})
+    view = View(number=generation, epoch=generation, lineage=lineage, generations={0: generation})
     driver.do("on_message", "c0", orders(job=replace(JOB, elastic=True), view=view))
     driver.do("on_exit", 0, generation, 0)
     assert len(driver.faults()) == faults

@@ -132,6 +132,21 @@ def test_a_file_that_is_edited_in_place_is_put_back(tmp_path, flags):
     assert log.read_text() == "real"
 
 
+def test_shards_do_not_fill_the_disk_and_one_failure_stops_no_other_file(tmp_path, monkeypatch):
+    monkeypatch.setattr("firstfault.rank.originals.MAX_EDITED_BYTES", 1000)
+    (scratch := tmp_path / "logs/rehearsal").mkdir(parents=True)
+    (originals := Originals(scratch)).begin()
+    for name, size in [*((f"shard{n}", 300) for n in range(9)), ("a/log", 5), ("log", 5)]:
+        (path := tmp_path / name).parent.mkdir(exist_ok=True)
+        path.write_bytes(b"x" * size), os.utime(path, (1, 1))
+        originals.on_event("open", (path, None, os.O_RDWR))
+    assert len(list(scratch.rglob("shard*"))) == 2
+    (tmp_path / "a").rename(tmp_path / "b"), (tmp_path / "a").touch(), path.write_text("")
+    with pytest.raises(OSError, match="originals could not be put back"):
+        originals.put_back()
+    assert path.read_text() == "xxxxx"
+
+
 def test_a_rehearsal_that_ends_late_destroys_no_file_of_another_run(tmp_path):
     (export := tmp_path / "model.pt").write_text("old"), os.utime(export, (1, 1))
     (scratch := tmp_path / "logs/rehearsal").mkdir(parents=True)

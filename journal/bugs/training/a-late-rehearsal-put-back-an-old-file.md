@@ -13,3 +13,6 @@ idea, but a rehearsal's own log is written long after it is opened, and its rank
 **Test.** `test_a_rehearsal_that_ends_late_destroys_no_file_of_another_run`.
 
 **Costs and limits.** The rehearsal's own versions stay on the logs' disk.
+
+**What the first fix broke.** With no room for the second copy, nothing was put back (launch-p2). The original now comes first,
+and one file's failure stops no other.

@@ -12,5 +12,6 @@ file is left alone.
 
 **Test.** `test_a_file_that_is_edited_in_place_is_put_back`, and clients-n10.
 
-**Costs and limits.** A file of over 256 MiB that is only opened for editing is not copied: `numpy.memmap` opens whole data
-sets that way.
+**Costs and limits.** `numpy.memmap` opens whole data sets for editing, so such copies have a budget. It was first 256 MiB a file,
+and an independent model tester filled the disk with shards (launch-p3). It is now that in all, and each file may take half of
+what is left.

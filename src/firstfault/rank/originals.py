@@ -7,11 +7,10 @@ import stat
 import threading
 from contextlib import suppress
 from functools import wraps
-from math import inf
 from pathlib import Path
 from typing import Any
 
-MAX_EDITED_BYTES = 256 << 20  # NumPy maps a data set for writing, unless it is told otherwise
+MAX_EDITED_BYTES = 256 << 20  # in all: NumPy maps a data set for writing, unless it is told not to
 _thread = threading.local()
 
 
@@ -32,7 +31,7 @@ class Originals:
             if arguments[2] & (os.O_WRONLY | os.O_TRUNC) and not arguments[2] & os.O_APPEND:
                 self._keep(event, arguments[0])
             elif arguments[2] & (os.O_WRONLY | os.O_RDWR):
-                self._keep(event, arguments[0], most=MAX_EDITED_BYTES)
+                self._keep(event, arguments[0], is_edit=True)
         elif event == "os.truncate":
             self._keep("open", arguments[0])
         elif event == "os.rename":
@@ -53,19 +52,18 @@ class Originals:
 
     def put_back(self) -> Path | None:
         """Returns the folder of the files that it displaced, which another run may have written."""
-        displaced = self._logs / "displaced"
+        displaced, errors = self._logs / "displaced", []
         for kept in _files_in(self._kept):
-            path = "/" / (name := kept.relative_to(self._kept))
-            are_plain = path.is_file() and not (path.is_symlink() or kept.is_symlink())
-            if are_plain and filecmp.cmp(kept, path):
-                continue
-            if os.path.lexists(path):
-                _copy_over(path, displaced / name)
-            _copy_over(kept, path)
-            kept.unlink()
+            name = kept.relative_to(self._kept)
+            try:
+                _put_back(kept, "/" / name, displaced / name)
+            except OSError as error:
+                errors.append(error)
+        if errors:
+            raise OSError(f"the files in {self._kept} could not be put back: {errors[0]}")
         return displaced if displaced.exists() else None
 
-    def _keep(self, event: str, name: object, folder: int = -1, most: float = inf) -> None:
+    def _keep(self, event: str, name: object, folder: int = -1, is_edit: bool = False) -> None:
         if not isinstance(name, str | bytes | os.PathLike) or vars(_thread):
             return
         _thread.is_copying = True
@@ -74,18 +72,29 @@ class Originals:
             path = given.resolve() if event == "open" else given.parent.resolve() / given.name
             if not any(map(path.is_relative_to, (str(self._logs), "/dev", "/proc", "/sys"))):
                 for each in _files_in(path) if event == "os.rename" else [path]:
-                    with suppress(FileNotFoundError, NotADirectoryError):
-                        if each.lstat().st_size <= most:
+                    with suppress(OSError if is_edit else FileNotFoundError, NotADirectoryError):
+                        if not is_edit or self._has_room_for(each):
                             self._copy(each, is_moving=event == "os.rename")
         finally:
             del _thread.is_copying
 
+    def _has_room_for(self, path: Path) -> bool:
+        """Each may take half of what is left, so that a small log still fits after large shards."""
+        size, kept = path.lstat().st_size, self._kept.joinpath(*path.parts[1:])
+        with (self._moved / "edited").open("ab") as tally:  # a hole, of the size of them all
+            left = min(MAX_EDITED_BYTES - tally.tell(), shutil.disk_usage(self._moved).free // 4)
+            if fits := 2 * size <= left and not os.path.lexists(kept) and self._is_older(path):
+                tally.truncate(tally.tell() + size)
+        return fits
+
+    def _is_older(self, path: Path) -> bool:
+        return path.lstat().st_mtime_ns < self._began.stat().st_mtime_ns
+
     def _copy(self, path: Path, is_moving: bool) -> None:
         found, kept = path.lstat(), self._kept.joinpath(*path.parts[1:])
-        is_older = found.st_mtime_ns < self._began.stat().st_mtime_ns
         moved = self._moved / f"{found.st_dev}-{found.st_ino}"  # it is kept under its first name
         is_a_file = stat.S_ISREG(found.st_mode) or stat.S_ISLNK(found.st_mode)
-        if not (is_older and is_a_file) or moved.exists():
+        if not (self._is_older(path) and is_a_file) or moved.exists():
             return
         if not os.path.lexists(kept):
             kept.parent.mkdir(parents=True, exist_ok=True)
@@ -96,6 +105,18 @@ class Originals:
             draft.unlink()
         if is_moving:
             moved.touch()
+
+
+def _put_back(kept: Path, path: Path, aside: Path) -> None:
+    are_plain = path.is_file() and not (path.is_symlink() or kept.is_symlink())
+    if not (are_plain and filecmp.cmp(kept, path)):
+        if os.path.lexists(path):
+            try:
+                _copy_over(path, aside)
+            except OSError:  # the original comes first, and half a copy is of no use
+                aside.unlink(missing_ok=True)
+        _copy_over(kept, path)
+    kept.unlink()
 
 
 def _copy_over(source: Path, path: Path) -> None:
