@@ -62,6 +62,20 @@ def test_one_that_is_tracked_in_any_form_is_not(form):
     train(in_place, lambda kept: [Counts(average=kept.value)])
 
 
+@pytest.mark.parametrize("is_stale", [False, True])
+def test_nor_is_a_copy_of_a_tracked_one(is_stale):
+    def tracked(kept):
+        (module := torch.nn.Module()).register_buffer("average", kept.value)
+        return [module]
+
+    def update(kept, weight):
+        before = kept.value.clone()
+        in_place(kept, weight)
+        kept.first = before if is_stale else kept.value.double() * (1 + 1e-12)
+
+    train(update, tracked)
+
+
 @pytest.mark.parametrize("noise", [0, 0.1, 0.3, 1])
 @pytest.mark.parametrize(
     "update",

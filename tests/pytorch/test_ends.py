@@ -257,6 +257,18 @@ def test_a_scheduler_that_is_stepped_at_the_top_counts_only_steps(job):
     assert (done.status, done.notes[-1]["count"]) == (0, 2)
 
 
+def test_a_rerun_that_writes_after_loading_weights_is_refused_only_if_no_loop_follows(job):
+    text = """
+        job.track(model, optimizer)
+        model.load_state_dict({"bias": torch.zeros(1)}, strict=False)
+        job.write(f"file-{sys.argv[1]}", print)
+        for step in job.steps(int(sys.argv[1])) if job.step < int(sys.argv[1]) else ():
+            with step:
+                train(step)
+    """
+    assert [job(text, total, hosts=1).status for total in (2, 3, 1)] == [0, 0, 1]
+
+
 MEAN = """
     job.track(model, optimizer)
     for epoch in job.phases(range(1, int(sys.argv[1]) + 1)):

@@ -218,7 +218,7 @@ WINDOWS = """
 
     def counted(noise=0):
         odd, unseen = [], torch.Generator()
-        for document in documents:
+        for count, document in enumerate(documents):
             odd += [document] * (len(document) % 2)
             yield (document[:8] + noise * torch.rand(8, generator=unseen)).tolist()
 

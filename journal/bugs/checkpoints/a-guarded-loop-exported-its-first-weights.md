@@ -11,4 +11,8 @@
 
 **Cost.** Two more digests as a job starts. A file that the script saves by itself is not seen.
 
+**What the fix broke.** An independent model tester found that a rerun was refused for writing its settings under a new name
+before its loop (torch-p3). A rerun now only keeps a file that exists, and is refused if it ends with no loop. The first fix also missed
+the case itself, whose pretrained weights equal the built ones, so any write to a parameter now counts as a change.
+
 **Tests.** `test_a_restart_that_leaves_out_its_only_loop_exports_what_was_trained`.

@@ -26,4 +26,7 @@ amounts, was not refused, and lost a half to the check itself. Taking fewer item
 **Left.** A reader that begins to keep items late, where no variable of its own shows it, as in a `yield from`, is refused only
 when twins next repeat a batch.
 
+**What the fix broke.** An independent model tester found that one replica was refused for a generator with a counter and
+noise of its own (torch-p5). There, only sizes are now compared.
+
 **Tests.** `test_a_generator_that_keeps_a_part_of_each_item_is_refused` and the four after it.

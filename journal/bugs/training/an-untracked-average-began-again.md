@@ -25,4 +25,8 @@ later exported. `test_an_average_that_is_not_tracked_is_kept_or_refused` has one
 after the first steps, or is in NumPy, is missed too. Looking later would refuse a long run whose checkpoints a mended script
 no longer fits.
 
+**What the fix broke.** An independent model tester found that an average in a tracked module's buffers was refused,
+since our own clones of those buffers move as it does (torch-p1). A tensor with a tracked one's values is now passed over, and so is a
+parameter that has a tracked average.
+
 **Tests.** `tests/pytorch/test_averages.py`, `test_an_average_of_the_weights_that_is_not_tracked_is_refused` and loops-42.

@@ -2,7 +2,8 @@
 
 Nothing that is tracked depends on one, so no comparison shows it. It is found by what it does: at
 each of a job's first steps, its elements all move one fraction of their way to a parameter's.
-Tensors are matched by their values, since a script may make its average anew in each step.
+Tensors are matched by their values, since a script may make its average anew in each step. A copy
+of a tracked average does not count.
 """
 
 import gc
@@ -32,6 +33,7 @@ MAX_FRACTION = 0.95  # a copy goes all the way, and holds nothing of its own
 class _Look(NamedTuple):
     weight: np.ndarray  # some of its elements
     others: np.ndarray  # the same of each untracked tensor of its shape, in rows
+    tracked: np.ndarray
 
 
 class UntrackedAverages:
@@ -48,12 +50,22 @@ class UntrackedAverages:
         if not self._looks:
             return
         with heap.thawed():
-            untracked = self._untracked()
+            found = self._find()
         for parameter, looks in self._looks.items():
             shape, weight = skeleton.local(parameter).shape, sample([parameter])
-            alike = [each for each in untracked if each.shape == shape][:MAX_ALIKE]
-            looks.append(_Look(weight, sample(alike).reshape(len(alike), len(weight))))
-            if _has_an_average(looks[-IN_A_ROW - 1 :]) and not self._may_hold_a_copy(shape.numel()):
+            alike = ([each for each in some if each.shape == shape] for some in found)
+            others, tracked = (sample(some).reshape(len(some), len(weight)) for some in alike)
+            known = {
+                row.tobytes() for rows in (tracked, *(e.tracked for e in looks)) for row in rows
+            }
+            is_own = np.array([row.tobytes() not in known for row in others], bool)
+            looks.append(_Look(weight, others[is_own][:MAX_ALIKE], tracked))
+            latest = looks[-IN_A_ROW - 1 :]
+            if (
+                _has_an_average(latest)
+                and not _has_an_average([each._replace(others=each.tracked) for each in latest])
+                and not self._may_hold_a_copy(shape.numel())
+            ):
                 raise RefusalError(
                     f"a tensor of shape {tuple(shape)} is a running average of the weights, but is "
                     "not tracked, so a restart would begin it again; give it to track(), in a "
@@ -69,15 +81,15 @@ class UntrackedAverages:
                 by_shape.setdefault(part.shape, []).append(each)
         return [alike[0] for alike in sorted(by_shape.values(), key=len)[:PARAMETERS]]
 
-    def _untracked(self) -> list[torch.Tensor]:
+    def _find(self) -> tuple[list[torch.Tensor], list[torch.Tensor]]:
+        """The tensors that are not tracked, and those that are."""
         shapes = {skeleton.local(each).shape for each in self._looks}
         kinds = {*map(id, (torch.Tensor, nn.Parameter, *map(type, self._looks)))}
         parts = [skeleton.local(each) for each in gc.get_objects() if id(type(each)) in kinds]
         found = {skeleton.identity(p): p for p in parts if _is_plain(p) and p.shape in shapes}
         tracked = [self._state.tree(), self._state.inventory.unsaved(), self._state.parameters()]
-        for each in snapshot.dense(tracked).values():
-            found.pop(skeleton.identity(each), None)
-        return list(found.values())
+        held = {skeleton.identity(p): p for p in snapshot.dense(tracked).values() if _is_plain(p)}
+        return [each for key, each in found.items() if key not in held], list(held.values())
 
     def _may_hold_a_copy(self, elements: int) -> bool:
         """An object of the script's may give its average in any form, such as a list or a clone."""

@@ -35,6 +35,8 @@ class _Run(NamedTuple):
 class Leftovers:
     def __init__(self, streams: Sequence[Stream], has_twins: bool) -> None:
         self._streams, self._has_run_twice = streams, has_twins
+        # With no twin to repeat its batches, a reader may well count them and add its own noise.
+        self._measure = readers.amounts_in if has_twins else readers.sizes_in
         self._readers: dict[int, list[object]] = {}  # the latest, since not every attempt may read
         self._empty: set[_Variable] = set()
         self._cleared: set[_Variable] = set()  # a second run has found nothing wrong with them
@@ -55,7 +57,7 @@ class Leftovers:
         self._readers |= {at: each.readers for at, each in enumerate(self._streams) if each.readers}
         if not self._readers:
             return
-        held = [readers.amounts_in(each) for some in self._readers.values() for each in some]
+        held = [self._measure(each) for some in self._readers.values() for each in some]
         gradients = [each.grad for each in parameters if each.grad is not None]
         found = sample(gradients[:: len(gradients) // PARAMETERS + 1])
         taken = sum(len(each.taken()) for each in self._streams)

@@ -97,12 +97,13 @@ class Passage:
         self._is_cold = False  # it has yet to run an attempt, and will have no warm-up
         self._unsaved = ""  # why the last loop ended with no checkpoint
         self._is_worth_exporting = False  # in that case: its state is finite
-        self._has_left_one = False
+        self._has_left_one = self._is_export_in_doubt = False
         self._asked = 0  # the total, as the script gave it for its latest loop
         self._at_phase = (
             b""  # a digest of the shared state as this phase opened, or `track` returned
         )
-        self._at_end = b""  # and of all that a writer held as its loop ended
+        self._versions: list[int] = []  # of the weights, as `track` returned
+        self._at_end = b""  # a digest of all that a writer held as its loop ended
         self.samplers: set[Key] = set()  # that the script has made
         self._samplers_before: tuple[Key, ...] = ()  # that the last loop or run had read
         self._given_phases: Callable[[], object]
@@ -135,6 +136,7 @@ class Passage:
             self._idle = guards.IdleOptimizers()
             self.start.resume(has_loaded_own)
             self._at_phase = self._digest() if self._runtime.driver.restores else b""
+            self._versions = [each._version for each in point.state.parameters()]
 
     def phases(self, items: Iterable[T]) -> Iterator[T]:
         phases = self._phases(items)
@@ -216,7 +218,12 @@ class Passage:
         may_have_left_it_out = self.start and course.ending and not self._has_phases
         is_lone = may_have_left_it_out and not (course.phase or self._latest) and self._at_phase
         if is_lone and course.opening_changes and self._at_phase != self._digest():
-            self._go_back()
+            if not (self.start and self.start.is_rerun):
+                self._go_back()
+            self._is_export_in_doubt = True  # unless this script is yet to come to its loop
+            if path.exists():
+                self._runtime.say(f"{path} is kept, since the weights may not be the checkpoint's")
+                return False
         return self.is_in_step
 
     def note_sampler(self, key: Key) -> None:
@@ -319,6 +326,8 @@ class Passage:
                 total = self.totals.later(point.course, total, self._item)
             item = self._item if self._phase and type(self._item) is int else None
             changes = bool(self._at_phase) and self._at_phase != self._digest()
+            if not self._phase:  # it may have loaded the very weights that it had built
+                changes |= self._versions != [each._version for each in point.state.parameters()]
             self._latest = position = Position(
                 self._phase,
                 item,
@@ -550,6 +559,8 @@ class Passage:
             return
         has_nothing = is_well and not (start.has_checkpoint or self._exits.is_exiting_well)
         self._no_loop.check_at_exit(has_nothing)
+        if is_well and self._is_export_in_doubt:
+            self._go_back()
         if is_well:
             start.check_nothing_is_left()
         self._runtime.position.move(state="finished")  # there was nothing left to train
