@@ -48,7 +48,7 @@ def test_a_row_with_no_zone_is_given_none(tmp_path, form, claim):
     assert (verdict.hosts, verdict.claim) == ((BROKEN,), claim)
 
 
-@pytest.mark.parametrize("form", ["UTC", "no zone", "seconds"])
+@pytest.mark.parametrize("form", TIMES)
 def test_a_programs_own_stamps_outweigh_those_of_its_rows(tmp_path, form):
     def row(host, line):
         late = timedelta(minutes=10) * ("NCCL INFO" not in line and "step:" not in line)

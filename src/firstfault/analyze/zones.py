@@ -15,7 +15,8 @@ from firstfault.evidence.logs.stamps import CLOCK_SLACK_S, Stamp
 ZONE_STEP_S, MAX_ZONE_S = 900, 14 * 3600
 
 _COLLECTORS = re.compile(
-    r"(?:\[[^\]]{1,200}\] )?\d{4}-\d\d-\d\dT[\d:.]+" + f"(?:Z|{stamps.UNKNOWN_ZONE}) "
+    r"(?:\[[^\]]{1,200}\] )?\d{4}-\d\d-\d\dT[\d:.]+"
+    r"(?:Z|\.\d{6}[+-]\d\d:\d\d) "  # as `wrappers` writes
 )
 
 
@@ -25,7 +26,7 @@ def restamp(logs: Sequence[Log]) -> None:
     usual = sum(shown.values(), Counter[int]())
     for log, notes in collected:
         zones = shown[log.path] or usual
-        zone_s = max(zones, key=zones.__getitem__, default=0)
+        zone_s = max(zones, key=zones.__getitem__, default=(notes[0][0].stamp or Stamp(0.0)).zone_s)
         log.began, log.ended = _moved(log.began, zone_s), _moved(log.ended, zone_s)
         for note, own in notes:
             if own and not own.zone_s:
@@ -47,7 +48,7 @@ def _zones(notes: Sequence[tuple[Note, Stamp | None]]) -> Counter[int]:
 
 def _zone_s(note: Note, own: Stamp) -> int | None:
     """None if the line was collected late."""
-    apart_s = Stamp(own.second).since(note.stamp or own)
+    apart_s = Stamp(own.second).since(_moved(note.stamp, 0) or own)
     zone_s = round(apart_s / ZONE_STEP_S) * ZONE_STEP_S
     return zone_s if abs(zone_s) <= MAX_ZONE_S and abs(apart_s - zone_s) <= CLOCK_SLACK_S else None
 
