@@ -91,5 +91,11 @@ def test_so_does_one_as_long_as_the_last_after_a_shorter_first():
     assert (totals.later(Course(step=31), 32), totals.doubt) == (47, "")
 
 
+def test_a_total_from_the_last_steps_number_stands_and_so_does_one_that_the_item_names():
+    (totals := Totals()).first(Course(step=15, total=20, earlier_total=5), 15, 15, is_rerun=False)
+    assert (totals.later(Course(step=20), 30, ("until", 30)), totals.doubt) == (30, "")
+    assert (totals.later(Course(step=20), 20 + 15), totals.doubt) == (35, "")
+
+
 def test_a_step_that_the_script_tracks_has_the_digest_of_its_copy():
     assert digests.of_tree([ResumedStep(25), ResumedStep(25) + 1]) == digests.of_tree([25, 26])

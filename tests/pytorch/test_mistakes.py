@@ -190,6 +190,20 @@ def test_a_later_phases_sampler_needs_another_seed_for_another_size(job, seed):
     assert (done.status, len(done.notes)) == ((1, 2) if seed == "0" else (0, 3))
 
 
+def test_neither_a_fixed_critic_nor_a_sampler_for_the_log_is_refused(job):
+    text = """
+        unused = torch.optim.SGD((critic := torch.nn.Linear(1, 1)).parameters())
+        job.track(model, optimizer)
+        for total in job.phases([1, 2]):
+            for step in job.steps(total, manual=True):
+                with step:
+                    job.sampler(99, total)[0], job.sampler(99, 1)[step.batch]
+                    critic(model(torch.ones(2))).backward(), step.reduce()
+                    optimizer.step(), optimizer.zero_grad()
+    """
+    assert job(text, hosts=1).status == 0
+
+
 def test_a_sampler_that_divides_only_a_validation_set_is_not_refused(job):
     done = job("""
         torch.utils.data.DistributedSampler(range(9), shuffle=False)

@@ -437,6 +437,14 @@ def test_a_source_that_carries_a_place_from_pass_to_pass_goes_on_from_there(make
     assert items == list(range(13))
 
 
+def test_a_setting_that_is_back_as_it_was_at_first_is_no_such_place():
+    source, again = ([(at, torch.zeros(8)) for at in range(3)] for _ in range(2))
+    read(own := process(source), 3, take=unlabelled)
+    source[0][1].add_(1)
+    read(own, 1, take=unlabelled)
+    assert read(process(again, state=own.counted), 1, take=lambda each: next(each)[0]) == [1]
+
+
 def test_it_is_refused_if_its_earlier_passes_lead_elsewhere():
     read(own := process(Pairs()), 4, take=unlabelled)
     with pytest.raises(RefusalError, match="not those that the job has trained on"):

@@ -17,4 +17,7 @@ after the look would leave a second iterator one item ahead.
 **Left.** One that begins again with other contents, as under a new shuffle or noise, still looks like augmentation
 (`test_so_does_one_whose_items_have_noise`, an expected failure).
 
+**What the fix broke.** An independent model tester found that a setting which went off, on and off was refused (torch-p11). A part that is
+still as at first after all earlier passes carries nothing, and now passes.
+
 **Tests.** `test_a_source_that_carries_a_place_from_pass_to_pass_goes_on_from_there` and the test after it.

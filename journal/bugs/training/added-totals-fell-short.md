@@ -24,5 +24,8 @@ loops would repeat their evaluations and exports.
 
 **Left.** That refusal. And a computed total that equals an unrelated constant by chance is taken for a plain one.
 
+**What the second fix broke.** An independent model tester found that `done + 10`, with `done` from the last step's number, was refused, and that
+the last length outranked a total which the item named (torch-p8). The steps that are left now name a plain total too, and the item comes first.
+
 **Tests.** `tests/loops/test_totals.py`, `test_a_replacement_takes_its_twins_total_where_its_own_was_added_up` and the two
 after it, and `test_phases_that_are_counted_from_outside_are_refused`.

@@ -174,14 +174,15 @@ class Guards:
         self._plain_group = clip_grad._group_tensors_by_device_and_dtype
         self._unscaled: list[tuple[Any, Optimizer]] = []  # by a scaler, before `reduce()`
         self.loaders = UntrackedLoaders()
-        self.is_before_reduce = False
+        self.is_before_reduce = self._has_checked_strays = False
         self.unaveraged: set[torch.Tensor] = set()  # parameters, since a backward pass
 
     def begin(self) -> None:
         for optimizer in self._state.optimizers:
             self._check_scheduler(optimizer)
         with heap.thawed():
-            self._strays = WeakSet(each for each in _live_optimizers() if not _trained_by(each))
+            fresh = (each for each in _live_optimizers() if not getattr(each, "state", None))
+            self._strays = WeakSet(each for each in fresh if not _trained_by(each))
         self._hooks["before"] = optimizers.register_optimizer_step_pre_hook(self._before_step)
         self._hooks["after"] = optimizers.register_optimizer_step_post_hook(self._after_step)
 
@@ -218,13 +219,16 @@ class Guards:
     def check_no_strays(self) -> None:
         """After a loop's first passes. One that has stepped in those is of an inner loop."""
         state, strays, self._strays = self._state, list(self._strays), WeakSet()
+        self._has_checked_strays = True
         known = {*map(id, (*self._known, *state.optimizers, *state.inner_optimizers()))}
         for each in strays if not state.own.bare else ():  # which may hold it
             if id(each) not in known and (weights := _trained_by(each)):
                 held = snapshot.dense([state.tree(), state.parameters()]).values()
                 its = set(map(skeleton.identity, snapshot.dense(weights).values()))
                 if its and its.isdisjoint(map(skeleton.identity, held)):
-                    raise _untracked(f"{type(each).__name__}, with its module,")
+                    if self._automatic:
+                        raise _stray(each)
+                    self._strays.add(each)  # the script may never step it
 
     def close_passes(self, counts: bool) -> None:
         """A scaler that has looked for an overflow in one replica's gradient must look again."""
@@ -256,6 +260,8 @@ class Guards:
 
     def _before_step(self, optimizer: Optimizer, *_: Any) -> None:
         automatic = self._automatic
+        if not self.is_before_reduce and self._has_checked_strays and optimizer in self._strays:
+            raise _stray(optimizer)
         if automatic and not automatic.is_stepping and optimizer in self._state.optimizers:
             raise RefusalError(
                 "leaving `with step:` calls optimizer.step(), and so does the script; take that "
@@ -324,6 +330,10 @@ class Guards:
 def _trained_by(optimizer: Optimizer) -> list[torch.Tensor]:
     weights = (each for each in parameters_of(optimizer) if isinstance(each, torch.nn.Parameter))
     return [each for each in weights if each.grad is not None]
+
+
+def _stray(optimizer: Optimizer) -> RefusalError:
+    return _untracked(f"{type(optimizer).__name__}, with its module,")
 
 
 def _untracked(what: str) -> RefusalError:

@@ -226,11 +226,12 @@ class Passage:
                 return False
         return self.is_in_step
 
-    def note_sampler(self, key: Key) -> None:
+    def note_sampler(self, key: Key, batch: int) -> None:
         course = self._point.course
         if self.loop and key not in course.samplers:
             if not self.loop.has_committed:
-                made = () if self._has_left_one else self.samplers
+                takes_over = self._has_left_one and batch == self.loop.batch
+                made = course.samplers if takes_over else self.samplers
                 check_cut_as_before(key, self._samplers_before, made)
             course.samplers = *course.samplers[-MAX_SAMPLERS:], key
 

@@ -27,12 +27,12 @@ class Sampler:
         if self._batches < 1:
             raise ValueError(f"{samples} samples make no batch of {batch_size}")
         self.key: Key = tuple(map(int, (samples, shuffle, seed, batch_size, self._batches)))
-        self.on_read: Callable[[Key], object] = len
+        self.on_read: Callable[[Key, int], object] | None = None
         self._orders: dict[int, torch.Tensor] = {}  # a step may span the end of an epoch
 
     def __getstate__(self) -> dict[str, object]:
         """A loader's workers may be sent it."""
-        return vars(self) | {"on_read": len}
+        return vars(self) | {"on_read": None}
 
     def __len__(self) -> int:
         """Batches in an epoch, over all replicas."""
@@ -41,7 +41,8 @@ class Sampler:
     def __getitem__(self, batch: int) -> list[int]:
         if batch < 0:
             raise IndexError(f"a batch's number is at least 0, not {batch}")
-        self.on_read(self.key)
+        if self.on_read:
+            self.on_read(self.key, batch)
         epoch, index = divmod(batch, self._batches)
         first = index * self._batch_size
         last = min(first + self._batch_size, self._samples)

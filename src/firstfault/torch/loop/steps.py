@@ -256,6 +256,10 @@ class Loop:
         return self._metrics
 
     @property
+    def batch(self) -> int:
+        return self._batch
+
+    @property
     def is_reading(self) -> bool:
         """The script is where it reads its data."""
         return self._is_open

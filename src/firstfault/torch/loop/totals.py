@@ -2,7 +2,8 @@
 
 A script that adds up its totals, as by `total += 20`, falls short by those of the phases that it
 has skipped. A later total may be added up too, or be a plain one. It is taken for whichever the
-script is seen to name: the total itself, or what it adds. Failing that, only a twin can tell.
+script is seen to name: the total, the steps left to it, or what it adds. Failing that, only a twin
+can tell.
 
 A rerun must tell `job.steps(job.step + 20)` from a script that asks for more steps on purpose.
 Both give a higher total than the checkpoint holds. Only the first adds its loop's old length to
@@ -150,9 +151,10 @@ class Totals:
         added = total - self._asked
         if total > course.step:
             constants = {each for each in self._constants if type(each) is int}
-            sources = {self._added}, set(_numbers_in(item)), constants
-            named = next(filter(None, (each & {total, added} for each in sources)), set())
-            if named == {total}:
+            given, plain = set(_numbers_in(item)), {total, total - course.step}
+            sources = given & {total, added}, given | {self._added}, constants
+            named = next(filter(None, (each & {*plain, added} for each in sources)), set())
+            if named and named <= plain:
                 return total
             if named != {added}:
                 self.doubt = _falls_short(self._asked, self._asked + self._skipped)

@@ -165,7 +165,8 @@ class Resuming:
         """Workers that persist augment otherwise after any resume."""
         now, then = dict(enumerate(trails.of_parts(item))), self._place.first_parts
         persist = any(loader.persistent_workers for loader in dataloaders.within(self._source))
-        return persist or all(now.get(at) == then[at] for at in carried)
+        original = self._place.original_parts  # if it is still so, a setting had made it differ
+        return persist or all(now.get(at) in (then[at], original[at]) for at in carried)
 
     def _open(self, way: _Way) -> tuple[Pass, set[str]]:
         """With the generators that the script or the source's own state has put in place."""
