@@ -441,12 +441,12 @@ def test_a_setting_that_is_back_as_it_was_at_first_is_no_such_place():
     source, again = ([(at, torch.zeros(8)) for at in range(3)] for _ in range(2))
     read(own := process(source), 3, take=unlabelled)
     source[0][1].add_(1)
-    read(own, 1, take=unlabelled)
-    assert read(process(again, state=own.counted), 1, take=lambda each: next(each)[0]) == [1]
+    read(own, 2, take=unlabelled)
+    assert read(process(again, state=own.counted), 1, take=lambda each: next(each)[0]) == [2]
 
 
 def test_it_is_refused_if_its_earlier_passes_lead_elsewhere():
-    read(own := process(Pairs()), 4, take=unlabelled)
+    read(own := process(Pairs()), 5, take=unlabelled)
     with pytest.raises(RefusalError, match="not those that the job has trained on"):
         read(process(Pairs(stride=2.0), state=own.counted), 1, take=unlabelled)
 
@@ -458,5 +458,5 @@ def test_so_does_one_whose_items_have_noise():
         pairs.unlabelled = (each + torch.rand(8) / 2 for each in pairs.unlabelled)
         return pairs
 
-    read(own := process(make()), 4, take=unlabelled)
-    assert read(process(make(), state=own.counted), 1, take=unlabelled) == [4]
+    read(own := process(make()), 5, take=unlabelled)
+    assert read(process(make(), state=own.counted), 1, take=unlabelled) == [5]

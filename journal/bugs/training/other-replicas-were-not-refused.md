@@ -18,5 +18,8 @@ environment does not count, nor does a tally beside `step.batch` or a stream.
 
 **Cost.** A script with a bare source that reads `WORLD_SIZE` only to print it is refused too, when its replicas change.
 
+**What it broke.** An independent model tester found that such a read could no longer be compiled (torch-p13). There it is now
+not noted.
+
 **Tests.** `test_a_rerun_whose_data_is_divided_among_more_replicas_is_refused`, the test after it, and
 `test_a_place_shows_whether_the_data_is_divided_as_before`.

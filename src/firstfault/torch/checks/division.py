@@ -9,6 +9,8 @@ import sys
 import traceback
 from typing import Any
 
+import torch
+
 _SIZE = sys.intern("WORLD_SIZE")
 _PASSING_ON = "os", "collections", "_collections_abc"
 _NOT_THE_SCRIPTS = "firstfault", "torch"
@@ -28,7 +30,8 @@ def watch() -> None:
     plain = type(os.environ).__getitem__
 
     def read(variables: Any, name: Any) -> Any:
-        if name is _SIZE:  # as source code has it, and not a copy of all the variables
+        # As source code has it, and not a copy of all the variables.
+        if not torch.compiler.is_compiling() and name is _SIZE:
             frames = (frame for frame, _ in traceback.walk_stack(sys._getframe(1)))
             packages = (each.f_globals.get("__name__", "").partition(".")[0] for each in frames)
             if next((p for p in packages if p not in _PASSING_ON), "") not in _NOT_THE_SCRIPTS:
