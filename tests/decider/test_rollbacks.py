@@ -282,7 +282,8 @@ def test_a_survivor_is_asked_no_longer_once_no_restart_is_due():
     site.choose(records.Evict(("h0", "h2")))
     site.choose(records.Rescue(2, 30))
     site.choose(records.Release(("h0", "h2")))
-    assert site.state.view.rescuer is None
+    view = site.state.view
+    assert (view.rescuer, view.regroup) == (None, view.number)
 
 
 def test_a_replica_that_healed_while_nothing_could_be_recorded_holds_the_state():

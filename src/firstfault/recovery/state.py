@@ -368,6 +368,8 @@ class JobState(Identity):
     def _next_view(self, at_once: bool, **changes: object) -> None:
         number = self.view.number + 1
         view = replace(self.view, number=number, **{"rescuer": None} | changes)
+        # Ranks that were asked to save may have given up their group, which must then form anew.
+        at_once |= self.view.rescuer in self.replicas.holders - {view.rescuer}
         view = replace(view, healing=self.replicas.healing, parked=self.replicas.parked)
         view = replace(view, under_way=view.lineage == self._trained_lineage)
         self.views = (
