@@ -8,13 +8,15 @@ import subprocess
 import sys
 import time
 from contextlib import contextmanager
+from unittest.mock import Mock
 
 import psutil
 import pytest
 
 from firstfault.agent.core.contract import NoInventory, Wait
 from firstfault.agent.shell.inventory import HostInventory
-from firstfault.agent.shell.waits import WaitReader
+from firstfault.agent.shell.stacks import stacks
+from firstfault.agent.shell.waits import WaitReader, _in_the_kernel
 from firstfault.evidence.positions import NOT_YET_READ
 from firstfault.wire.messages import Ask
 from tests.agent.driver import Driver
@@ -131,10 +133,10 @@ def test_the_stack_of_a_stopped_process_is_read_for_each_stillness(tmp_path):
 
 def test_a_new_agent_says_for_a_while_that_it_has_yet_to_read_an_older_wait(monkeypatch):
     monkeypatch.setattr("firstfault.agent.shell.background.Background.latest", lambda _: None)
+    monkeypatch.setattr("firstfault.agent.shell.inventory.time", clock := Mock())
+    clock.monotonic.side_effect = [60.0, 60.0, 62.0, 64.0, 66.0]
     inventory = HostInventory(lambda: {(0, 0): os.getpid()})
-    assert inventory.wait(0, 0, 0.0) == Wait(name=NOT_YET_READ)
-    monkeypatch.setattr("firstfault.agent.shell.inventory.FIRST_READ_S", 0.0)
-    assert inventory.wait(0, 0, 0.0) == Wait()
+    assert [inventory.wait(0, 0, 0.0).name for _ in range(4)] == [NOT_YET_READ] * 3 + [""]
 
 
 class Sees(NoInventory):
@@ -255,3 +257,32 @@ def test_a_poll_for_a_file_reads_just_like_a_poll_of_a_hung_device(tmp_path):
             assert until(lambda: psutil.Process(rank.pid).status() == psutil.STATUS_SLEEPING)
             waits.append(until(lambda: (wait := WaitReader(rank.pid).read()).stack and wait))
     assert waits[0] == waits[1]
+
+
+def test_a_reading_from_before_the_agents_pause_is_not_used(monkeypatch):
+    readings = iter([None, Wait("thread"), None])  # the first is of the counters
+    monkeypatch.setattr(
+        "firstfault.agent.shell.inventory.Background",
+        lambda *_: Mock(**{"latest.return_value": next(readings)}),
+    )
+    monkeypatch.setattr("firstfault.agent.shell.inventory.time", clock := Mock())
+    clock.monotonic.return_value = 0.0
+    inventory, seen = HostInventory(lambda: {(0, 0): os.getpid()}), []
+    for now_s in (6.0, 8.0, 53.0):
+        clock.monotonic.return_value = now_s
+        seen.append(inventory.wait(0, 0, 1.0))
+    assert seen == [Wait("thread"), Wait("thread"), Wait(name=NOT_YET_READ)]
+
+
+@pytest.mark.parametrize(("other", "on"), [("time.sleep, 600", "thread"), ("int", "file")])
+def test_a_worker_that_waits_for_a_file_excuses_no_other_that_is_busy(tmp_path, other, on):
+    def has_settled():
+        threads = stacks(rank.pid)
+        names = [frames[0].name.rpartition(".")[2] for frames in threads.values() if frames]
+        is_there = sorted(names) == sorted(["wait", "run", "_worker" if on == "file" else "run"])
+        return is_there and any(_in_the_kernel(tid).on == "file" for tid in threads)
+
+    script = f"{POOL}.submit({other}); kept = pool; {POOL}.submit(open, FIFO).result()"
+    with blocked_in(script, tmp_path) as rank:
+        assert until(has_settled)
+        assert until(lambda: WaitReader(rank.pid).read().on == on)

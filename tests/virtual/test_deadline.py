@@ -60,3 +60,10 @@ def test_a_fault_needs_no_verdict_while_its_host_is_named_for_another(
     hang = fault("gpu_hang", "h3", on="verdict", of="host_freeze", delay_s=0.5)
     found = late(frozen, hang, policy={"observe_only": True}, duration_s=14)
     assert any("gpu_hang" in text for text in found) == is_late
+
+
+@pytest.mark.parametrize("mode", ["raise", "storage_stall"])
+def test_a_job_wide_cause_that_gets_no_verdict_is_late(monkeypatch, mode):
+    monkeypatch.setattr(deadline, "_answers", lambda *_: False)
+    monkeypatch.setattr(deadline, "DEADLINE_S", 2.0)
+    assert late(fault("common_cause", "all", mode=mode), duration_s=5)

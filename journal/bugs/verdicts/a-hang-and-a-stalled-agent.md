@@ -16,3 +16,8 @@ host at 49 s.
 **What else was tried, and costs.** A stillness that begins during the agent's stall, or just before, still counts from
 its waking. Otherwise it would be overdue before anyone had read what the rank waits for, and beside twins whose pauses
 their agents had missed.
+
+**What the fix broke.** A rank that began to wait for a file during the pause was overdue as its agent woke, with a reading
+from before, and its sound host was named. An independent model tester found it (core-p3). A reading now lapses if nobody has
+asked for 3 s, and the rules wait for the next (`test_a_reading_from_before_the_agents_pause_is_not_used`). Such a pause also
+restarts the 40 s that show a rank to be dormant.

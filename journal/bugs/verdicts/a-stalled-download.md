@@ -21,3 +21,7 @@ ranks. A loop that sleeps between looks at a file gives the very same reading as
 (`test_a_poll_for_a_file_reads_just_like_a_poll_of_a_hung_device`), so that stays an expected failure. The cost is that
 of a stuck mount: a host that alone has lost its way to the server is not named, and its replica restarts at the
 time-out.
+
+**What the fix broke.** Any blocked worker of any pool excused the wait, so a listener hid a hung future: the very mistake
+that we had rejected for bare threads. An independent model tester found it (core-p4). Now every busy worker must wait so
+(`test_a_worker_that_waits_for_a_file_excuses_no_other_that_is_busy`).

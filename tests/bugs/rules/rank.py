@@ -69,6 +69,22 @@ def obey(when, n=None):
             if order["in_a_pool"]:
                 ThreadPoolExecutor().submit(client.getresponse).result()
             client.getresponse()
+        elif (
+            order["do"] == "hang_in_a_pool"
+        ):  # beside another pool, whose thread long-polls a server
+            import socket
+            import threading
+            from concurrent.futures import ThreadPoolExecutor
+
+            server = socket.create_server(("127.0.0.1", 0))
+            if order["listens"]:
+                ThreadPoolExecutor().submit(
+                    lambda: socket.create_connection(server.getsockname()).recv(1)
+                )
+            ThreadPoolExecutor().submit(time.sleep, 10**6).result()
+        elif order["do"] == "work_then_read":
+            time.sleep(order["s"])
+            open(order["path"]).read()
         elif order["do"] == "lock":  # the ranks of a host take turns at a local cache
             time.sleep(0 if rank == order.get("hangs") else 0.2)
             with open(f"{root}/{host}/cache.lock", "w") as lock:

@@ -17,6 +17,7 @@ from firstfault.evidence.positions import NOT_YET_READ
 
 COMM_CHARS = 15  # the kernel keeps this much of a process's name
 READ_EVERY_S = 1.0
+READING_LASTS_S = 3.0  # an agent that runs asks more often
 FIRST_READ_S = 5.0  # one that takes longer may have hung with its rank
 
 _COUNTERS = CounterReader()
@@ -31,8 +32,9 @@ class HostInventory:
     ) -> None:
         """`ranks` gives their process ids, by rank and generation. `run` is the run folder."""
         self._ranks, self._run, self._made_at_s = ranks, run, time.monotonic()
-        # By rank, each with its stillness, and when it was first asked for.
+        # By rank, each with its stillness, and until when its first reading is waited for.
         self._waits: dict[int, tuple[object, float, Background[Wait]]] = {}
+        self._asked_at_s: dict[int, float] = {}
         self._counters = Background(partial(_COUNTERS.read, host_at), READ_EVERY_S)
 
     def ran_without_agent_s(self, since_s: float) -> float:
@@ -41,13 +43,16 @@ class HostInventory:
     def wait(self, rank: int, generation: int, moved_at_s: float) -> Wait:
         if (pid := self._ranks().get((rank, generation))) is None:
             return Wait()
-        if rank not in self._waits or self._waits[rank][0] != (pid, moved_at_s):
+        now_s, stillness = time.monotonic(), (pid, moved_at_s)
+        is_known = rank in self._waits and self._waits[rank][0] == stillness
+        has_lapsed = is_known and now_s - self._asked_at_s[rank] > READING_LASTS_S
+        if has_lapsed or not is_known:
+            # After a start or a pause of this agent's, it may be overdue at the first look.
+            patience_s = FIRST_READ_S if has_lapsed or moved_at_s < self._made_at_s else 0.0
             reading = Background(WaitReader(pid).read, READ_EVERY_S)
-            self._waits[rank] = (pid, moved_at_s), time.monotonic(), reading
-        _, asked_at_s, reading = self._waits[rank]
-        # A stillness that is older than this agent may be overdue at the first look.
-        is_awaited = moved_at_s < self._made_at_s and time.monotonic() < asked_at_s + FIRST_READ_S
-        return reading.latest() or Wait(name=NOT_YET_READ if is_awaited else "")
+            self._waits[rank] = stillness, now_s + patience_s, reading
+        (_, awaited_to_s, reading), self._asked_at_s[rank] = self._waits[rank], now_s
+        return reading.latest() or Wait(name=NOT_YET_READ if now_s < awaited_to_s else "")
 
     def counters(self, now_s: float) -> Counters | None:
         return self._counters.latest()

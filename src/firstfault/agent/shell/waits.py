@@ -82,7 +82,7 @@ class WaitReader:
         frames = self._stack[1].get(pid, ())
         found = _in_python(pid, frames) or _for_a_server(pid, frames) or _in_the_kernel(pid)
         if found.on == "thread" and _is_in_a_pool(frames):
-            found = _of_a_pool(self._stack[1]) or found
+            found = _of_a_pool(pid, self._stack[1]) or found
         unwoken_s = self._unwoken_s(pid)
         is_its_own = found.on == "unknown" and _is_in_the_script(frames)
         return Wait(found.on, found.name, render(frames), unwoken_s if is_its_own else 0.0)
@@ -146,11 +146,12 @@ def _is_in_a_pool(frames: Sequence[Frame]) -> bool:
     return any(_OF_POOLS in each.filename for each in frames)
 
 
-def _of_a_pool(threads: Stacks) -> Wait | None:
-    """A wait for a future is its worker's. Any other thread may have nothing to do with it."""
-    workers = (each for each in threads.items() if _is_in_a_pool(each[1]))
-    waits = (_for_a_server(tid, frames) or _in_the_kernel(tid) for tid, frames in workers)
-    return next((each for each in waits if each.on == "file"), None)
+def _of_a_pool(pid: int, threads: Stacks) -> Wait | None:
+    """A wait for a future is its worker's, which may be any that has work."""
+    workers = ((tid, frames) for tid, frames in threads.items() if _is_in_a_pool(frames))
+    busy = ((tid, frames) for tid, frames in workers if tid != pid and frames[0].name != "_worker")
+    waits = [_for_a_server(tid, frames) or _in_the_kernel(tid) for tid, frames in busy]
+    return waits[0] if waits and all(each.on == "file" for each in waits) else None
 
 
 def _memory(pid: int, address: int, size: int) -> bytes:
