@@ -531,3 +531,20 @@ def test_closing_an_agent_leaves_no_descriptor_open(tmp_path):
             await until(lambda: psutil.Process().num_fds() <= before)
 
     uvloop.run(scenario())
+
+
+def test_a_fatal_line_is_bookmarked_by_the_time_that_it_is_heard_of(tmp_path, monkeypatch):
+    monkeypatch.setattr("firstfault.agent.shell.host.BOOKMARK_S", 3600.0)
+
+    async def scenario():
+        async with cluster_in(tmp_path) as cluster:
+            kernel_log = tmp_path / "s0" / "kern.log"
+            kernel_log.parent.mkdir()
+            kernel_log.touch()
+            agent = await cluster.start("s0")
+            with kernel_log.open("a") as log:
+                log.write(f"{XID_79}\n")
+            await until(cluster.faults)
+            assert agent._spool.bookmarks.cursors[str(kernel_log)].offset == len(XID_79) + 1
+
+    uvloop.run(scenario())

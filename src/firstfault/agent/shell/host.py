@@ -82,6 +82,10 @@ def _never_excused() -> Iterator[None]:
         raise RuntimeError(f"the agent could not act: {error}") from error
 
 
+def _fatal_records(memory: Memory) -> set[contract.Record]:
+    return set(filter(None, (memory.fatal, memory.deferred)))
+
+
 class HostAgent:
     def __init__(
         self,
@@ -451,6 +455,11 @@ class HostAgent:
         self._check_code()
         self._check_health()
 
+    def _bookmark_a_record(self) -> None:
+        """A successor that read its line again after a release could not tell it from a new one."""
+        if self._open:
+            self._bookmark()
+
     def _check_code(self) -> None:
         if self._code.has_changed():
             self._settings = replace(self._settings, code=self._code.digest)
@@ -482,7 +491,9 @@ class HostAgent:
                     self._rank_processes.announce(effect.job, effect.view)
                     self._names.follow(effect.job, effect.view)
                 case contract.Remember():
-                    self._memory = effect.memory
+                    before, self._memory = self._memory, effect.memory
+                    if _fatal_records(self._memory) - _fatal_records(before):
+                        self._loop.call_soon(self._bookmark_a_record)
                     self._spool.remember(effect.memory, effect.sync)
                     self._rank_processes.keep_only(
                         {(s.rank, s.generation) for s in effect.memory.started}
