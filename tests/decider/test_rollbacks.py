@@ -277,11 +277,12 @@ def test_a_restart_for_too_few_replicas_loads_what_the_survivor_held(is_evicted)
     assert (plan.escalation, plan.restore and plan.restore.step) == ("below_min_replicas", 30)
 
 
-def test_a_survivor_is_asked_no_longer_once_no_restart_is_due():
+@pytest.mark.parametrize("record", [records.Release(("h0", "h2")), records.Pause()])
+def test_a_survivor_is_asked_no_longer_once_no_restart_is_due(record):
     site = two_of_three_must_train()
     site.choose(records.Evict(("h0", "h2")))
     site.choose(records.Rescue(2, 30))
-    site.choose(records.Release(("h0", "h2")))
+    site.choose(record)
     view = site.state.view
     assert (view.rescuer, view.regroup) == (None, view.number)
 

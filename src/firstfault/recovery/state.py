@@ -266,7 +266,8 @@ class JobState(Identity):
             for incident in self.casebook.cut_short(self.begun):
                 self._close(Closing(incident.number, "ended", ENDED_FIRST), entry.wall_ns)
                 self.hosts.keep_faults(incident, entry.wall_ns)
-        if self.view.rescuer in self.replicas.holders and self.running and not self.is_rescuing:
+        asks_a_member = self.running and self.view.rescuer in self.replicas.holders
+        if asks_a_member and (self.paused or not self.is_rescuing):
             self._next_view(False)  # the job trains on after all
         if self.hosts.halted:
             self._halt(is_new_view=self.view is not view)

@@ -2,8 +2,10 @@
 
 Both replicas must train. One step takes 8 s, as for a slow batch. h0 is evicted in it, and released 3 s later.
 --control: the release comes at once, before the survivor has given up its sum.
+--pause: plans are paused in place of the release, and the job must train on meanwhile.
 """
 
+import sys
 import time
 
 from kit import main, now, until, verdicts
@@ -26,13 +28,14 @@ def scenario(s, control):
     s.call("c0", "/v1/actions/evict", {"hosts": ["h0"]})
     s.need(until(lambda: s.records("Rescue"), 5, 0.01), "nobody is asked to save")
     time.sleep(0 if control else 3)
-    s.need(s.call("c0", "/v1/actions/release", {"hosts": ["h0"]})[0] == 200, "no release")
+    verb, body = ("pause", {}) if "--pause" in sys.argv else ("release", {"hosts": ["h0"]})
+    s.need(s.call("c0", f"/v1/actions/{verb}", body)[0] == 200, f"no {verb}")
     t = now()
-    s.whole(90)
+    trains = s.whole(70)
     seen = [(round(v["t"] - t), v["summary"]) for v in verdicts(s)]
     return (
-        bool(s.plans()),
-        f"trains after {now() - t:.0f} s; verdicts {seen}; restarts from {[p['restore'] for p in s.plans()]}",
+        s.plans() or not trains,
+        f"trains: {trains} after {now() - t:.0f} s; verdicts {seen}; restarts from {[p['restore'] for p in s.plans()]}",
     )
 
 
