@@ -328,6 +328,8 @@ def test_only_at_a_loops_end_does_a_copy_have_the_gradients_that_were_applied(ma
     theirs.load(copy.deepcopy(made)) if make is State.snapshot else theirs.read(file)
     assert target.bias.grad.tolist() == [1, 1] if ending else target.bias.grad is None
     assert not theirs.unapplied
+    attempts(theirs, lambda: target(torch.ones(2)).sum().backward(), dropped=0)
+    assert target.bias.grad.tolist() == [1, 1]  # so no step applies them again
 
 
 def test_a_model_that_has_yet_to_grow_hides_no_later_object():

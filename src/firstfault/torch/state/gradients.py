@@ -120,9 +120,20 @@ class Gradients:
             if value is None or (value.shape, value.dtype) != (each.shape, summed_as(each)):
                 continue
             if each.grad is None or value.is_sparse:
-                each.grad = value.to(each.device)
+                each.grad = value.to(each.device, copy=True)
             else:
                 each.grad.detach().copy_(value)
+            each.grad.firstfault_is_left_over = True
+
+    def drop_left_over(self) -> None:
+        """Before any passes. A loop that goes on has missed the line that would clear them."""
+        for each in self._parameters():
+            if each.grad is None or not vars(each.grad).pop("firstfault_is_left_over", False):
+                continue
+            if self._is_the_scripts(each):
+                each.grad.detach().zero_()
+            else:
+                each.grad = None
 
     def flat(self) -> list[torch.Tensor | None]:
         """What the buffers that `reduce()` is given held at the top. None stands for zeros."""

@@ -234,6 +234,8 @@ class State:
         self._marked_versions = {each: each._version for each in self.parameters()}
         self._is_marked_by_content, self._served_digests = by_content, {}
         self.inventory.mark(by_content)
+        if by_content:  # as in a loop's first attempt
+            self._gradients.drop_left_over()
         self._gradients.mark()
         self._tie_dropout_to_the_generator()
 
