@@ -338,3 +338,19 @@ def test_a_model_that_has_yet_to_grow_hides_no_later_object():
     with pytest.raises(RuntimeError, match="Unexpected key"):
         through_a_file(State([grown, Counts(grown=1)], []), theirs)
     assert counts.grown == 1
+
+
+TWICE = pytest.param(2, marks=pytest.mark.xfail(strict=True, reason="a sum would look the same"))
+
+
+@pytest.mark.parametrize("skips", [1, TWICE])
+def test_the_flat_gradient_of_an_update_that_was_skipped_is_not_added_to_the_next(skips):
+    ours, theirs = (State([torch.optim.SGD([torch.zeros(1)])], []) for _ in range(2))
+    flat, new = torch.zeros(1), torch.zeros(1)
+    for is_applied in (True, True, *[False] * skips):
+        attempts(ours, lambda: ours.carriers([flat.fill_(5)]), dropped=0)
+        ours.unapplied = set(ours.parameters())
+        ours.unapplied.clear() if is_applied else None
+    through_a_file(ours, theirs)
+    attempts(theirs, lambda: theirs.carriers([new.fill_(1)]), dropped=0)
+    assert new == 1

@@ -73,7 +73,7 @@ for step in job.steps(math.inf if has("swaps") else 12, manual=True):
         step.reduce()
         update(model, optimizer, scaler)
         if (trouble, HOST, step.number) == ("flipped weight", "node1", 7):
-            model[0].weight.data[0, 0] += 1
+            model[0].weight.data[0, 0] += not (has("once") and job.generation)
         log.append(list(step.batches.values()))
         counts.gaps += len(step.members) < job.replicas
         weight = 0.9 if has("untracked") and step.number == 3 else weight
@@ -243,3 +243,31 @@ def test_a_counter_that_falls_behind_while_its_replica_sits_out_fails_a_witness(
     """)
     assert done.notes and not any(note["is_wrong"] for note in done.notes)
     assert "this process does not train as its twins do" in done.output
+
+
+def test_a_setting_that_each_committed_step_renews_costs_a_returning_replica_no_restart(job):
+    done = job("""
+        job.track(model, optimizer)
+        seen = job.step
+        for step in job.steps(math.inf):
+            with step:
+                if (job.replica, step.number) == (1, 5) and not os.path.exists("frozen"):
+                    os.symlink(str(os.getpid()), "frozen")
+                    os.kill(os.getpid(), signal.SIGSTOP)
+                (model(torch.ones(2) * step.batch).sum() * (1 + 2 * (seen < step.number))).backward()
+            if step.committed:
+                note(is_wrong=seen < step.number and job.replica in step.members)
+                seen = job.step
+                if job.replica == 0 and step.number == 6:
+                    os.kill(int(os.readlink("frozen")), signal.SIGCONT)
+                time.sleep(0.1)
+                if view().epoch or (step.number > 6 and len(step.members) == 2):
+                    job.stop()
+    """)
+    assert done.notes and not any(note["is_wrong"] for note in done.notes)
+    assert (done.status, done.told("Plan"), "unverified" in done.output) == (0, [], False)
+
+
+def test_two_replicas_that_go_back_for_a_flipped_weight_train_as_plain_pytorch_does(job):
+    done = train(job, "flipped weight", "once", hosts=2)
+    assert done.told("Plan: epoch 1: full restart") and not done.told("Verdict")

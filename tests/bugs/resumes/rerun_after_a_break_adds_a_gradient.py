@@ -4,9 +4,7 @@ A rerun goes on from there, after its own zero_grad(). It must end as one run wi
 --control: zero_grad() comes before the break.
 """
 
-import shutil
-
-from trial import FOLDER, Run, conclude, need, script
+from trial import Run, conclude, need, script
 
 script("""
     job = firstfault.torch.join("checkpoints")

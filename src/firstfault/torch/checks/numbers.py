@@ -279,6 +279,9 @@ class Numbers:
             return Reduced(summed, digest, again)  # the vote finds who is to heal
         summaries = {replica: each.summary for replica, each in said.items()}
         review = self._review = Review(order.step, summaries, self._memory, order.doubt)
+        if self._is_back and offer.place.is_left_out:
+            # The lines after a committed step may yet set what it lacks. Its next is looked at.
+            review.failed.pop(self._replica, None)
         self._findings.note(review, order.step, step.batches, self._names(offer.parameters))
         if review.mends:
             self._mend(review.mends, offer, twins)

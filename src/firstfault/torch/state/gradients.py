@@ -32,6 +32,7 @@ class Gradients:
         self._owed: list[torch.Tensor | None] = []  # to carriers that it has yet to be given
         self.began_without_flat = False  # the latest attempt
         self.is_mid_sum = False  # no optimizer has stepped on the latest mean
+        self._updates_in_a_row = 0
         self._averaged = 0  # so many parameters, in a step that no top has followed yet
         self._are_kept = False  # one that was applied has outlasted the next passes
         self._is_as_marked = False
@@ -68,7 +69,11 @@ class Gradients:
     def _flat_now(self) -> dict[tuple[object, ...], torch.Tensor]:
         """Between steps."""
         if averaged := self._averaged:
-            self.is_mid_sum, self._averaged = len(self.unapplied) == averaged, 0
+            has_stepped, self._averaged = len(self.unapplied) != averaged, 0
+            # A loop that steps every time, and clears at its top, has only skipped an update.
+            has_skipped = self._updates_in_a_row > 1 and bool(self._marked_flat)
+            self.is_mid_sum = not (has_stepped or has_skipped)
+            self._updates_in_a_row = (self._updates_in_a_row + 1) * has_stepped
         return {key: each.grad for key, each in self._carriers.items() if each.grad.any()}
 
     def mark(self) -> None:
