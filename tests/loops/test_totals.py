@@ -97,5 +97,20 @@ def test_a_total_from_the_last_steps_number_stands_and_so_does_one_that_the_item
     assert (totals.later(Course(step=20), 20 + 15), totals.doubt) == (35, "")
 
 
+@pytest.mark.parametrize(
+    "caller",
+    [
+        lambda: 20,
+        pytest.param(
+            lambda: None, marks=pytest.mark.xfail(strict=True, reason="`done + 10` asks the same")
+        ),
+    ],
+)
+def test_a_phase_of_twice_the_length_is_not_cut_short_in_silence(caller):
+    (totals := Totals()).first(Course(step=15, total=20, earlier_total=10), 10, 15, is_rerun=False)
+    totals.note_caller(caller.__code__)
+    assert totals.later(Course(step=20), 10 + 20) == 40
+
+
 def test_a_step_that_the_script_tracks_has_the_digest_of_its_copy():
     assert digests.of_tree([ResumedStep(25), ResumedStep(25) + 1]) == digests.of_tree([25, 26])

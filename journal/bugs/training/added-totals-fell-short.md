@@ -26,6 +26,8 @@ loops would repeat their evaluations and exports.
 
 **What the second fix broke.** An independent model tester found that `done + 10`, with `done` from the last step's number, was refused, and that
 the last length outranked a total which the item named (torch-p8). The steps that are left now name a plain total too, and the item comes first.
+That in turn cut added phases of 10, 10 and 20 short (torch-p14), since they too ask for 10 and then 30. If a constant names the 20, that is
+now a doubt. If nothing does, the two scripts look the same (`test_a_phase_of_twice_the_length_is_not_cut_short_in_silence`).
 
 **Tests.** `tests/loops/test_totals.py`, `test_a_replacement_takes_its_twins_total_where_its_own_was_added_up` and the two
 after it, and `test_phases_that_are_counted_from_outside_are_refused`.

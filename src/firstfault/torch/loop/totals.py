@@ -154,6 +154,8 @@ class Totals:
             given, plain = set(_numbers_in(item)), {total, total - course.step}
             sources = given & {total, added}, given | {self._added}, constants
             named = next(filter(None, (each & {*plain, added} for each in sources)), set())
+            if named and total not in named:  # the steps that are left prove less
+                named |= {added} & constants
             if named and named <= plain:
                 return total
             if named != {added}:
