@@ -35,3 +35,4 @@ says whether its cause is known. 411001000 is left out, as another hang behind a
 Case run-r9 did not train again within 150 s, once, at `0a243dc` on an overloaded machine. Its output was not kept. 28 further runs, most of them of a copy that shows
 the output, all trained again. Four more were cut off before a result. The stand-in that `run` has since 461feed is a suspect, and nothing shows it.
 Later, 30 more pauses of 1 to 7 s, with four jobs on three cores for 24 of them, all ended in training. Reading the stand-in for a race found none.
+On 0.3.0, 12 more runs of the case on two busy cores all trained again.

@@ -197,3 +197,16 @@ def test_a_file_that_was_rotated_out_of_the_logs_folder_is_read(tmp_path):
         log.write(1)
 
     assert read_around(log, change)[0] == log.lines
+
+
+def test_an_archived_file_hides_no_later_one(tmp_path):
+    (log := Log(tmp_path)).write(1)
+
+    def change():
+        for _ in range(2):
+            log.write(1)
+            log.rotate("rename")
+        (tmp_path / "old").mkdir()
+        log.old(2).rename(tmp_path / "old/kern.log.2")
+
+    assert read_around(log, change) == (log.lines, 0)

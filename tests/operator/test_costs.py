@@ -4,10 +4,12 @@ import pytest
 
 from firstfault import records
 from firstfault.report import goodput
+from firstfault.report.costs import Charge, Costs
 from firstfault.report.history import History
 from firstfault.sim.history import Chosen
 from firstfault.sim.outcome import conclude
 from firstfault.sim.virtual.run import run
+from tests.decider.site import Site
 from tests.virtual.scenes import fault, scene
 
 TIMING = {"step_s": 2, "collective_timeout_s": 20, "resync_s": 6}
@@ -113,3 +115,11 @@ def test_the_host_with_most_incidents_is_listed_first():
         fault("rank_crash", "h5", at_s=80, gpu=1, cause="segfault"),
     )
     assert report.hosts == ("h5", "h0")
+
+
+def test_a_host_that_is_slow_no_more_is_not_charged_for_an_evaluation():
+    costs = Costs(Site.training().state)
+    charge = Charge("slow", 0, set(), usual_s=1.0, slow_host="h3", delay_s=1.0)
+    costs._pace, costs.open = records.Pace(0, 100, 0, 1.0), [charge]
+    (later,) = costs.so_far(records.Pace(0, 150, 70 * 10**9, 1.0), 70 * 10**9)
+    assert later.lost_s == 0

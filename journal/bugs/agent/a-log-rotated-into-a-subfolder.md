@@ -14,3 +14,6 @@ MB/s, so bzip2 would have held the agent for 9 s.
 
 **Costs and limits.** Nothing says where a file went that left the folder, and `open_by_handle_at` needs a privilege and
 misses copies. That, zstd and lz4 are still only reported.
+
+**What the first fix broke.** A file in a subfolder hid later ones beside the log, and an Xid was lost (launch-p6):
+`test_an_archived_file_hides_no_later_one`.

@@ -12,5 +12,6 @@ records the loss. Any coordinator's note clears the others' counts.
 
 **Test.** `test_a_job_that_was_suspended_whole_is_charged`, and tools-n3.
 
-**Costs and limits.** A coordinator that hears nobody during a long evaluation takes that for an outage. A script with no
-hints is not charged.
+**Costs and limits.** The first fix also charged a coordinator's own pause during an evaluation (launch-p7). Only silence that it
+was awake for counts now. One that is cut off for a whole evaluation still takes that for an outage. A script with no hints is
+not charged.

@@ -2,6 +2,7 @@
 
 from collections import deque
 from itertools import pairwise
+from math import inf
 from statistics import fmean, median, stdev
 
 from msgspec import Struct
@@ -37,8 +38,9 @@ class Pacer:
         self._unheard_s = 0.0  # the longest that none was, since the latest step
         self.stood_s = 0.0  # lost while none was heard, and in no disturbance. A record clears it
 
-    def hear_a_trainer(self, now_s: float) -> None:
-        self._unheard_s = max(self._unheard_s, now_s - self.heard_at_s)
+    def hear_a_trainer(self, now_s: float, listened_to_s: float = inf) -> None:
+        """A coordinator that was itself paused has seen no silence since `listened_to_s`."""
+        self._unheard_s = max(self._unheard_s, min(now_s, listened_to_s) - self.heard_at_s)
         self.heard_at_s = now_s
 
     def charged_up_to(self, now_s: float) -> None:

@@ -161,7 +161,8 @@ class Costs:
         for charge in charges:
             charge.counts_redone &= pace.step > 0
             charge.counted_ns = pace.at_ns
-            if charge.slow_host and not self._paying:
+            is_still_slow = pace.step_s - charge.usual_s > charge.delay_s / 4
+            if charge.slow_host and is_still_slow and not self._paying:
                 over_s = stood_s - gained * charge.usual_s
                 charge.lost_s += max(0.0, min(over_s, gained * charge.delay_s))
                 charge.paid_ns = pace.at_ns

@@ -121,8 +121,9 @@ def since(log: Path, cursor: Cursor) -> tuple[Rotated | None, list[Rotated]]:
     home, later = _since(log, cursor)
     with suppress(OSError):
         for folder in () if home else filter(Path.is_dir, log.parent.iterdir()):
-            if (found := _since(folder / log.name, cursor))[0]:
-                return found
+            there, after = _since(folder / log.name, cursor)
+            if there:
+                return there, after + later
     return home, later
 
 

@@ -11,6 +11,7 @@ from firstfault.recovery.state import JobState
 from firstfault.report.costs import Costs
 from firstfault.wire.messages import Heartbeat
 
+PAUSE_S = 5.0  # between two drafts
 JUMP_NS = 5 * 10**8
 _MAY_DISTURB = (
     records.Begin | records.Ruling | records.Replan | records.Evict
@@ -22,6 +23,7 @@ class Bookkeeper:
     def __init__(self, state: JobState) -> None:
         self._state, self.costs = state, Costs(state)
         self.pacer, self.host_clocks = Pacer(), HostClocks()
+        self._listened_to_s = 0.0  # with no pause of this process since it last heard a trainer
         self._began_at: Now | None = None  # the disturbance that is under way
         self._apart_ns: int | None = None  # this clock, then, from that of its first record
 
@@ -29,7 +31,7 @@ class Bookkeeper:
         state = self._state
         replicas = [duty.replica for duty in beat.duties] or state.replicas_on([host])
         if any(map(state.view.trains, replicas)):
-            self.pacer.hear_a_trainer(now_s)
+            self.pacer.hear_a_trainer(now_s, self._listened_to_s)
         self.pacer.hear(beat, state.view, self.costs.disturbed, now_s)
 
     def hear_clock(self, host: str, beat: Heartbeat, now_s: float) -> None:
@@ -87,6 +89,8 @@ class Bookkeeper:
 
     def next_record(self, now: Now) -> Record | None:
         """A rejoin has a record of its own. Other disturbances end with a step, which has none."""
+        if now.mono_s - max(self._listened_to_s, self.pacer.heard_at_s) < PAUSE_S:
+            self._listened_to_s = now.mono_s
         if self.costs.disturbed and self.costs.is_due(self.pace(now)):
             return records.Note("pace", "the job is moving again")
         if stood_s := round(self.pacer.stood_s, 1):
