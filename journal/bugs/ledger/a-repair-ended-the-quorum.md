@@ -31,4 +31,7 @@ only by the dead coordinator and the damaged one, no cover is possible. Decision
 returns, or an operator restarts the damaged one and runs `recover --absent-lost`. A peer that dies between its answer and the end of the
 restart still stops decisions, [as with any restart](../../a-majority-that-is-up.md).
 
+**What is left.** A second tester damaged both survivors while the third was dead, which leaves no sound disk and is beyond the promises.
+With urgent lanes the quorum ended, and with bulk lanes health had not returned after 35 s. Our tests of two damaged members have no evidence to copy.
+
 **Test.** `tests/ledger/test_restart.py`: 24 of its 34 cases fail if the restart comes at once. `tests/bugs/restores/damage_ends_the_quorum.py` passes.
