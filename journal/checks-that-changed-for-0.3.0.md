@@ -14,9 +14,21 @@ and the rules with `analyze`. The pool's developer also read the audit's. They j
 | Scenarios run one to a lane, launchers have their own sessions, and one DDP script imports early | The same assertions, under less chance load | Kept. See [steady CI](steady-ci.md) |
 | The breaker's test no longer fixes the order of spares | As strict on the breaker | Kept. That order was a race |
 | Two slips of numbers claim `origin`, and no longer `fault` | A weaker claim, with the swap now asserted | Kept. A sound script can leave that evidence |
-| Generated loops may repeat a batch in the step after each checkpoint | That bound cannot fail if every step saves | Kept, and still to be tightened |
+| Generated loops may repeat a batch in the step after each checkpoint | That bound cannot fail if every step saves | Tightened later |
 | NaN in most replicas holds no step only with a scaler. Merely building a default sampler is not refused, and a smaller optimizer is not regrouped | Each follows a change in the product | Kept |
 | A host that reports its own pause is named only if a probe missed it | The old scene no longer names it | Kept. It is a known issue |
 
 Nobody read the few changes that answered these readings, except the audit's. The maintainer read two later ones as being as strict:
 `longer_stranger.py` also accepts a coordinator that has rejoined with all its records shown, and UTF-16 with no mark now names nobody.
+
+## The second pass
+
+Three more independent model testers read the changes to the launcher and `analyze`, to recovery and the rules, and to PyTorch. These
+were weaker. The pool's developer read promise 4's list of plans with no root, and found it no weaker than the brief.
+
+| Change | The reader's finding | What followed |
+|---|---|---|
+| A host that is tested only by spares behind a bad switch stays a suspect | The expected failure wanted probation at once | Kept, as a known issue |
+| Tests of a repeated undated post now send it twice before the release | They no longer run the trigger that they were filed for | Kept. A second fault leaves the same posts, and the old trigger is an expected failure |
+| An unnamed plain total after a restart is in doubt | It used to stand | Partly mended, and a known issue |
+| Two replicas outlive a flipped weight | It lost its comparison with plain PyTorch | Restored |

@@ -19,6 +19,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A host's own name meant loopback](agent/own-name-on-loopback.md)
 - [A loading rank's dead GPU stayed only noted](agent/a-noted-record-was-not-weighed-again.md)
 - [A log line on a full disk ended the process](agent/a-log-line-ended-the-process.md)
+- [A log that was rotated into a subfolder, or packed by xz or bzip2, was not read](agent/a-log-rotated-into-a-subfolder.md)
 - [A log that was rotated while nobody read it lost a fatal record](agent/a-rotated-log-lost-a-record.md)
 - [A long section of over six hours failed its peers' calls](agent/long-section-over-six-hours.md)
 - [A new ledger gave a broken host a place](agent/a-new-ledger-forgot-a-broken-host.md)
@@ -44,16 +45,20 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [After a restore, a noted fatal record was not told again](agent/a-restore-hid-a-noted-record.md)
 - [An Xid 94 from before a reboot convicted a sound host](agent/a-contained-error-outlasted-a-reboot.md)
 - [An agent that had adopted its ranks could not see their waits for files](agent/an-adopted-ranks-wait.md)
+- [An agent that woke late could rewrite its successor's spool](agent/a-paused-agent-rewrote-its-successors-spool.md)
 - [An agent's old pause was blamed for a later failure](agent/an-old-pause-under-an-unchanged-script.md)
 - [An agent's restart forgot a dying rank's last words](agent/last-words-across-a-restart.md)
+- [An elastic script that exited 0 before it joined was run four times](agent/an-elastic-script-that-exits-before-it-joins.md)
 - [An exit that nobody saw counted as a kill](agent/an-exit-that-nobody-saw.md)
 - [An idle host skipped its log's backlog](agent/an-idle-host-skipped-its-backlog.md)
 - [An observed job outlived `recover`, and no later job could start](agent/an-observed-job-outlived-recover.md)
 - [An old log that somebody unpacked quarantined a sound host](agent/an-unpacked-log-was-read-as-new.md)
 - [An old waiter could write a new rank's status](agent/an-old-waiter-could-write-a-new-ranks-status.md)
+- [An unchanged script's restart waited for the name servers](agent/a-restart-waited-for-the-name-servers.md)
 - [An unsynced memory replaced a synced one](agent/an-unsynced-memory-replaced-a-synced-one.md)
 - [Another spelling of a path lost the ranks](agent/another-spelling-lost-the-ranks.md)
 - [Another thread's wait was taken for the rank's](agent/another-threads-wait-was-the-ranks.md)
+- [On a nearly full disk, a cursor passed lines that were not spooled](agent/a-cursor-passed-lines-that-were-not-spooled.md)
 - [One error stopped the health check for good, and its last pass stood](agent/the-health-check-stopped-for-good.md)
 - [Restarted or late agents hid a restore](agent/agents-hid-a-restore.md)
 - [The Kubernetes files could not work](agent/the-kubernetes-files.md)
@@ -76,9 +81,11 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A dump that was not collected convicted its rank](analyze/a-dump-that-was-not-collected-convicted-its-rank.md)
 - [A failure to reach an address convicted its host](analyze/a-failure-to-reach-an-address.md)
 - [A gauge's label was read as the kernel's line](analyze/a-gauges-label-quotes-the-driver.md)
+- [A host that had yet to time out was named beside a dead one](analyze/a-waiter-that-had-yet-to-speak.md)
 - [A host whose clock was behind was convicted](analyze/a-clock-that-is-behind.md)
 - [A host with no alibi was said not to be to blame](analyze/not-to-blame-with-no-alibi.md)
 - [A host's clock settled a dead path](analyze/a-clock-settled-a-dead-path.md)
+- [A journal with full dates lost its hosts' names](analyze/a-journal-with-full-dates.md)
 - [A kernel log's zone cannot be seen](analyze/a-kernel-logs-zone-cannot-be-seen.md)
 - [A late kill got its victim convicted](analyze/a-kill-that-was-reported-late.md)
 - [A later start hid the failure before it](analyze/a-later-start-hid-the-failure.md)
@@ -88,9 +95,13 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A node with a slow clock lost its logs in a shared folder](analyze/a-slow-clock-in-a-shared-folder.md)
 - [A rank that exited 0 early gave "out of order" on every host](analyze/a-rank-that-finished-early.md)
 - [A record from boot convicted a host](analyze/a-record-from-boot.md)
+- [A record under the key `content` was taken for training data](analyze/a-record-under-the-key-content.md)
 - [A rejected proof lost its lead](analyze/a-rejected-proof-lost-its-lead.md)
+- [A reversed journal was read backwards under its heading](analyze/a-reversed-journal-under-its-heading.md)
+- [A row's date was dropped, so an old Xid convicted](analyze/a-rows-date-was-dropped.md)
 - [A run's name was taken for a host's](analyze/a-runs-name-was-taken-for-a-hosts.md)
 - [A second culprit that only waited](analyze/a-second-culprit-that-only-waited.md)
+- [A silent culprit was no candidate in a shared file, or after a restart](analyze/silent-culprits-among-the-candidates.md)
 - [A survivor that caught its peer's error was convicted](analyze/a-peers-error-with-no-rank.md)
 - [A waiter is known by its times](analyze/a-waiter-is-known-by-its-times.md)
 - [A waiter was convicted by its wording](analyze/a-waiter-was-convicted-by-its-wording.md)
@@ -112,26 +123,33 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [More ways for a log not to be whole](analyze/logs-that-are-not-whole.md)
 - [Nodes count their attempts apart](analyze/nodes-count-their-attempts-apart.md)
 - [Nodes that share a log folder were dropped](analyze/nodes-that-share-a-log-dir-were-dropped.md)
+- [Of two jobs' folders, the earlier job's error was judged](analyze/two-jobs-folders-with-one-progress-bar.md)
 - [One file server's return hid another's loss](analyze/another-file-servers-return.md)
 - [One host's failed checkpoint gave "No host is at fault"](analyze/a-checkpoint-that-fails-on-one-host.md)
 - [One job-wide error convicted hosts when ranks printed it at once](analyze/errors-mixed-within-a-line.md)
+- [One report of another NCCL version named nobody](analyze/one-report-of-another-version.md)
 - [RAS on the cut-off host blamed all the others](analyze/ras-asked-on-the-cut-off-host.md)
 - [Ranks that moved between starts](analyze/ranks-that-moved-between-starts.md)
 - [Ray named a dead node, and nobody was named](analyze/an-actors-node-died.md)
 - [Ray's folded repeats turned a shared error into convictions](analyze/rays-folded-lines.md)
+- [Rows in a third zone outweighed the program's own stamps](analyze/rows-in-a-third-zone.md)
 - [Rows of JSON were taken for a dump](analyze/rows-of-json-taken-for-a-dump.md)
+- [Rules disagreed on which lines were of an earlier start](analyze/an-earlier-starts-order-to-stop.md)
 - [The victim of a vanished host](analyze/the-victim-of-a-vanished-host.md)
 - [Waiters and bystanders were convicted of their own errors](analyze/errors-that-came-of-another-host.md)
+- [Wrong answers that the files cannot settle](analyze/answers-that-the-files-cannot-settle.md)
 
 ## Checkpoints
 
 - [A checkpoint held what the lines after its loop did](checkpoints/a-checkpoint-held-later-lines.md)
 - [A complete checkpoint was ignored because its writer died](checkpoints/checkpoint-unknown-to-the-ledger.md)
+- [A job whose only loop was guarded exported its first weights](checkpoints/a-guarded-loop-exported-its-first-weights.md)
 - [A lead that had sat out still led](checkpoints/a-lead-that-sat-out-still-led.md)
 - [A mended count lagged by a batch](checkpoints/a-mended-count-lagged.md)
 - [A mended loader resumed in its first epoch's order](checkpoints/an-upgrade-resumed-in-the-first-order.md)
 - [A mended loop over epochs skipped them](checkpoints/an-upgrade-skipped-its-epochs.md)
 - [A network blip as a job started deadlocked a replica](checkpoints/blip-at-start-strands-replica.md)
+- [A plan named a checkpoint that its ranks passed over](checkpoints/a-plan-named-a-checkpoint-at-a-break.md)
 - [A rank that woke could void a lineage that had trained](checkpoints/a-late-void-lost-a-lineage.md)
 - [A rehearsal overwrote a real export](checkpoints/a-rehearsal-overwrote-an-export.md)
 - [A released checkpoint's best weights were loaded into the live model](checkpoints/released-best-replaces-weights.md)
@@ -141,6 +159,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A run that trained nothing claimed the folder](checkpoints/an-empty-loop-claimed-the-folder.md)
 - [A run with no loop exported untrained weights](checkpoints/a-misfit-exported-untrained-weights.md)
 - [A stop exported weights that were not finite](checkpoints/a-stop-exported-weights-that-were-not-finite.md)
+- [A write that closed its file failed](checkpoints/a-write-that-closed-its-file-failed.md)
 - [A write was dropped in silence](checkpoints/a-write-was-dropped-in-silence.md)
 - [After a restore, a job with an unmounted folder trained from step 0](checkpoints/a-restore-forgot-the-checkpoint.md)
 - [An older ledger's default went on restarting a script](checkpoints/an-older-ledgers-restarts.md)
@@ -149,6 +168,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [Deleting an earlier run's checkpoints restarted training at step 0](checkpoints/deleted-checkpoints-restart-at-0.md)
 - [No last checkpoint once the batch script's node was lost](checkpoints/no-checkpoint-after-the-batch-node-was-lost.md)
 - [The first resume after an upgrade overwrote an export](checkpoints/an-upgrade-overwrote-an-export.md)
+- [With one checkpoint kept, a restart could not go back](checkpoints/one-kept-checkpoint-left-no-way-back.md)
 - [`job.sampler` resumed with another batch size](checkpoints/a-sampler-resumed-with-another-size.md)
 
 ## Launcher
@@ -207,6 +227,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 ## Ledger
 
 - [A cluster that grew from one began a second ledger](ledger/a-grown-cluster-began-a-second-ledger.md)
+- [A coordinator restarted itself over damage, and so ended the quorum](ledger/a-repair-ended-the-quorum.md)
 - [A coordinator went on after its folder was removed](ledger/a-folder-taken-from-a-running-coordinator.md)
 - [A disk was called whole before it had its events back](ledger/a-disk-called-whole-too-soon.md)
 - [A fatal record that bore a lost slot came too late](ledger/a-record-that-bore-a-lost-slot.md)
@@ -217,12 +238,14 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A host could not be evicted again after a restore](ledger/no-eviction-after-a-restore.md)
 - [A lagging coordinator took agents back to the lost ledger](ledger/a-lagging-coordinator-took-agents-back.md)
 - [A list that was cut at the upgrade forked the ledger](ledger/a-list-cut-at-the-upgrade.md)
+- [A lone coordinator does not start over a hole in its ledger](ledger/a-lone-coordinator-with-a-hole.md)
 - [A look-up that got no thread ended its link for good](ledger/a-task-died-unseen.md)
 - [A peer's message ended a coordinator](ledger/a-peers-message-ended-a-coordinator.md)
 - [A plain `recover` gave up acknowledged events](ledger/a-plain-recover-gave-up-bulk-events.md)
 - [A repair that could not end, and the waits that stay](ledger/a-repair-that-could-not-end.md)
 - [A repeated post convicted its host again](ledger/a-repeated-post-convicted-again.md)
 - [A repost convicted while nobody could look for its first copy](ledger/a-repost-that-nobody-could-look-for.md)
+- [A request was refused, and then took effect](ledger/a-refused-request-took-effect.md)
 - [A restore forgot an NVLink error](ledger/a-restore-forgot-a-links-error.md)
 - [A restore reused epochs, and mixed two runs](ledger/a-restore-reused-epochs.md)
 - [A restore that lost only a pause went unnoticed](ledger/a-restore-that-lost-only-a-pause.md)
@@ -258,8 +281,10 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 
 ## Operator
 
+- [A batch script that outlived its requeue could stop the new run](operator/a-requeued-batch-script-stopped-its-successor.md)
 - [A burn-in of a new host exited 1, though it ran](operator/a-burn-in-of-a-new-host-exited-1.md)
 - [A clock that jumped changed a cost](operator/a-clock-that-jumped-changed-a-cost.md)
+- [A coordinator that heard no host called a standing alarm over](operator/a-deaf-coordinator-ended-an-alarm.md)
 - [A coordinator that heard no host placed replicas](operator/a-coordinator-that-heard-no-host.md)
 - [A coordinator that was behind gave unmarked answers](operator/unmarked-answers-from-behind.md)
 - [A coordinator that was behind refused for good](operator/a-refusal-from-behind.md)
@@ -276,6 +301,8 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A host's clock that was set](operator/a-hosts-clock-that-was-set.md)
 - [A huge pool ended every agent](operator/a-huge-pool-ended-every-agent.md)
 - [A job in a new folder was credited with the last job's checkpoint](operator/new-folder-old-checkpoint.md)
+- [A job of over 131,072 hosts was refused](operator/a-job-of-over-131072-hosts.md)
+- [A job that had been suspended whole had a goodput of 100%](operator/a-suspended-job-lost-nothing.md)
 - [A job's end charged its last steps](operator/a-jobs-end-charged-its-last-steps.md)
 - [A late agent made a fault's symptoms unexplained](operator/a-late-agent-made-symptoms-unexplained.md)
 - [A lone coordinator began a new ledger over a damaged one](operator/a-lone-ledger-with-no-start.md)
@@ -287,13 +314,17 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A proxy variable ended the API](operator/a-proxy-variable-ended-the-api.md)
 - [A released host was drained](operator/a-released-host-was-drained.md)
 - [A replica that was parked from the start cost nothing](operator/a-replica-parked-from-the-start-cost-nothing.md)
+- [A signal to a finished node 0 made the others exit 1](operator/a-finished-node-0-failed-the-rest.md)
+- [A slow host that kept its place was charged too little](operator/a-slow-host-that-stayed-cost-too-little.md)
 - [A slow host was charged for whole steps](operator/a-slow-host-was-charged-whole-steps.md)
+- [A spare behind a dead path gave no reason for not being ready](operator/a-spare-that-was-not-ready-gave-no-reason.md)
 - [A spare's fault explained other hosts' errors](operator/a-spare-explained-others-errors.md)
 - [A stopped job whose total was raised cut its rate twice](operator/stop-and-extend-decays-twice.md)
 - [A ticket dated a second fault from before the repair](operator/a-ticket-misdated-a-second-fault.md)
 - [A verdict's stages counted a wait for a quorum twice](operator/an-outage-was-counted-twice.md)
 - [A warm-up acted on the metrics of untrained weights](operator/a-warm-up-tripped-a-guard.md)
 - [After a change of credentials, `run --config` never ended](operator/a-client-kept-the-old-authority.md)
+- [After the ranks' command was changed, `status` only asked for spares](operator/a-changed-command-went-unmentioned.md)
 - [An action went only to a coordinator that was cut off or retired](operator/an-action-went-to-the-minority.md)
 - [An alarm that ended during its webhook got no end, and the next had its id](operator/an-alarms-id-was-used-again.md)
 - [An early fault was priced by a guess](operator/an-early-fault-was-priced-by-a-guess.md)
@@ -304,11 +335,13 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [Checkpoints that a restart had gone back past were pruned at once](operator/pruned-before-it-was-redone.md)
 - [Doctor passed a coordinator that could not write](operator/doctor-passed-a-full-disk.md)
 - [Empty disks began the job unasked](operator/empty-disks-began-the-job.md)
+- [Ending an evicted node's `run` ended the whole elastic job](operator/an-evicted-node-ended-the-job.md)
 - [No alarm came when added spares ran out](operator/added-spares-raised-no-alarm.md)
 - [No hook ran while the first coordinator was slow, or partly cut off](operator/hooks-waited-for-one-coordinator.md)
 - [Odd jobs got the wrong error](operator/odd-jobs-got-the-wrong-error.md)
 - [Posted lines of another host, or of last year, convicted](operator/posted-lines-of-other-hosts-and-years.md)
 - [Retry-After was ignored](operator/retry-after-as-a-date.md)
+- [Setting Slurm's first node down ends the whole job](operator/the-first-node-set-down.md)
 - [Small untruths on the page and the cards](operator/small-untruths-on-the-cards.md)
 - [Status missed that its peers were full](operator/status-missed-full-peers.md)
 - [The API held any number of large bodies](operator/many-large-bodies.md)
@@ -329,24 +362,32 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [`status` called a stepping job quiet just after a rejoin](operator/quiet-just-after-a-rejoin.md)
 - [`status` promised a drain that never comes](operator/status-promised-a-drain.md)
 - [`stop` was refused on a state that no majority had confirmed](operator/a-refusal-on-an-old-state.md)
+- [`up` printed an address that was still refused](operator/up-gave-an-address-too-early.md)
+- [`why` called a quarantined host's old record unexplained](operator/a-retold-record-was-unexplained.md)
 - [`why` denied a host that `status` named](operator/why-denied-a-quarantined-host.md)
 
 ## Recovery
 
 - [A GPU that died after a release was forgotten](recovery/a-fault-after-a-release-was-forgotten.md)
+- [A checkpoint was passed over because its writer never returned](recovery/a-writer-that-never-returned.md)
 - [A coordinator planned from its own hearing, against the majority's](recovery/one-deaf-ear.md)
 - [A coordinator that heard no host placed a spare that the job could not reach](recovery/a-deaf-coordinator-placed-a-stranded-spare.md)
 - [A coordinator that heard no host rolled the job back while a replica was saving it](recovery/a-deaf-coordinator-cut-a-save-short.md)
 - [A coordinator that heard nobody restarted a healthy job](recovery/a-coordinator-that-heard-nobody.md)
 - [A coordinator that was behind took its spares for lost](recovery/a-late-coordinator-lost-its-spares.md)
+- [A coordinator that woke placed a spare that had gone meanwhile](recovery/a-woken-coordinator-placed-a-lost-spare.md)
+- [A coordinator that woke turned a waiting eviction into a rollback](recovery/a-woken-coordinator-ended-an-evictions-wait.md)
 - [A copied default went on restarting a script](recovery/a-copied-limit-of-restarts.md)
 - [A cut-off host returned to the pool on its rack's word](recovery/a-host-returned-on-its-racks-word.md)
 - [A dead host was never named if another's plan replaced it first](recovery/a-dead-host-that-was-never-named.md)
 - [A dead path rolled the job back under a short time-out](recovery/a-dead-path-at-the-time-out.md)
+- [A fatal line that was read twice restarted a sound replica](recovery/a-reread-line-cost-a-swap.md)
 - [A fault that was only observed was forgotten, and its host trained in the next job](recovery/an-observed-fault-was-forgotten.md)
 - [A fenced host that nobody reached was never tested](recovery/an-unreachable-suspect-was-never-tested.md)
 - [A finished host that was switched off fails the job](recovery/a-finished-host-that-was-switched-off.md)
 - [A frequent pause read as training](recovery/a-frequent-pause-read-as-training.md)
+- [A full restart parks a replica whose agent is down (open)](recovery/a-restart-parks-a-replica-with-no-agent.md)
+- [A heartbeat from before the request cut a save short](recovery/an-old-heartbeat-cut-a-save-short.md)
 - [A held verdict on a link hid its host's fatal record](recovery/a-held-verdict-hid-a-fatal-record.md)
 - [A holder in doubt held the job for good at the next fault](recovery/a-doubt-held-the-job.md)
 - [A host that always mismatches held the job](recovery/a-mismatch-with-no-spare.md)
@@ -382,7 +423,9 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A restart for too few replicas rolled back past one that sat out](recovery/too-few-replicas-and-no-rescue.md)
 - [A restart loaded what replaced ranks saved after its plan](recovery/a-restart-loaded-a-zombies-checkpoint.md)
 - [A restart passed over checkpoints whose writer was back](recovery/a-reboot-that-had-a-partial-plan.md)
+- [A save that was called off left the job stuck](recovery/a-save-that-was-called-off.md)
 - [A second eviction left the first undone](recovery/a-second-eviction-undid-the-first.md)
+- [A second fault that a monitor posted was taken for the first](recovery/a-second-posted-fault-was-taken-for-the-first.md)
 - [A site that only observes drained a host before its first job](recovery/a-burn-in-drained-a-host-of-an-observed-site.md)
 - [A slow health check restarted the whole job](recovery/a-slow-health-check-restarted-the-job.md)
 - [A snapshot lacked the last sit-out](recovery/a-snapshot-lacked-the-last-sit-out.md)
@@ -395,6 +438,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A spare that had only reconnected was passed over](recovery/a-spare-that-only-reconnected.md)
 - [A stall with no root rolled back past a replica that sat out](recovery/a-stall-with-no-root-was-not-rescued.md)
 - [A start was refused for want of spares while one was ready](recovery/a-start-left-out-added-spares.md)
+- [A struck host whose exchanges all failed stayed a ready spare](recovery/failed-exchanges-left-a-spare-ready.md)
 - [A suspect in a parked replica was never tested](recovery/a-parked-suspect-was-never-tested.md)
 - [A suspect that was removed and added again was never tested](recovery/a-readded-suspect-was-never-tested.md)
 - [A widely sharded job froze the coordinators](recovery/a-sharded-job-froze-the-coordinators.md)
@@ -403,11 +447,13 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [An automatic release voided a host's own fatal record](recovery/a-release-that-nobody-made.md)
 - [An early plan started ranks on a host whose check had not passed](recovery/a-plan-skipped-a-health-check.md)
 - [An echo of another host's dead GPU quarantined a sound host](recovery/a-noted-echo-quarantined.md)
+- [An echo that was posted again named its sound host](recovery/a-reposted-echo-convicted.md)
 - [An evicted host could not be removed](recovery/an-evicted-host-could-not-be-removed.md)
 - [An eviction carried out a plan that was paused](recovery/an-eviction-under-a-pause.md)
 - [An observe-only job's fatal record got a verdict in every later job](recovery/an-observed-record-in-every-job.md)
 - [An observe-only site drained a host before its first job began](recovery/an-observing-site-drained-before-its-job.md)
 - [An old failed health check gave one fault 14 plans](recovery/an-old-health-check-restarted-a-replica.md)
+- [An old gauge quarantined a released host again](recovery/a-lost-disk-forgot-a-released-gauge.md)
 - [An outage of the whole site drained the first host to boot](recovery/a-site-wide-outage-drained-the-first-to-boot.md)
 - [An outage that hosts shared counted as each one's own](recovery/a-shared-outage-counted-against-each-host.md)
 - [An unchanged script inherited the last job's checkpoint, and was held for unrelated faults](recovery/the-next-job-inherited-a-checkpoint.md)
@@ -424,6 +470,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [Idle spares outvoted most of a job](recovery/idle-spares-outvoted-the-job.md)
 - [Old faults could keep a host's new one out](recovery/spent-faults-that-filled-a-hosts-room.md)
 - [One dead link had a healing replica restarted](recovery/one-link-restarted-a-healing-replica.md)
+- [One dead link refused a diagnosis](recovery/one-link-refused-a-diagnosis.md)
 - [One dead link turned a waiting eviction into a rollback](recovery/one-link-ended-a-waiting-eviction.md)
 - [One outage gave a host two strikes](recovery/one-outage-gave-two-strikes.md)
 - [One paused agent got its sound host convicted](recovery/a-paused-agent-beside-other-trouble.md)
@@ -431,12 +478,16 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [One rank with more work got its host and every spare quarantined](recovery/one-heavy-rank-used-up-the-spares.md)
 - [One stillness opened 30 incidents](recovery/one-stillness-opened-thirty-incidents.md)
 - [Partial restarts had no cap](recovery/partial-restarts-had-no-cap.md)
+- [Ports that went down together counted against the last one back](recovery/ports-that-went-down-together.md)
 - [Restarting an agent killed the replica that was saving the job](recovery/an-agents-restart-cut-a-save-short.md)
 - [SIGTERM to one rank ended the job, with nothing saved](recovery/one-signal-ended-the-job.md)
 - [SIGTERM to replicas that sat out ended the job](recovery/signals-to-those-out-ended-the-job.md)
 - [Sitting out a short freeze can drop more training than waiting](recovery/a-short-freeze-in-a-small-job.md)
+- [Survivors that were too few to train on lost their steps](recovery/survivors-could-not-save.md)
+- [That an outage was shared was forgotten before its plan](recovery/a-shared-outage-was-forgotten.md)
 - [The audit expected to hear of a rank that a plan had ended](recovery/the-audit-heard-a-replaced-rank.md)
 - [The job rolled back 27 ms after a plan that had mended nothing](recovery/a-rollback-after-a-plan-for-an-idle-replica.md)
+- [The job rolled back past a joiner that had trained for under four steps](recovery/four-steps-to-prove-a-joiner.md)
 - [The job rolled back past a joiner whose agent had died](recovery/an-unheard-joiner-never-healed.md)
 - [The job rolled back past a replica that sat out](recovery/rollbacks-past-a-replica-that-sits-out.md)
 - [The same four sit-outs convicted a host twice](recovery/old-sit-outs-convicted-twice.md)
@@ -468,6 +519,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A post changed its ids after a day](store/a-post-changed-its-ids-after-a-day.md)
 - [A post that had expired at a majority was refused](store/an-expired-post-was-refused.md)
 - [A post that was retried across the upgrade counted twice](store/a-retry-across-the-upgrade.md)
+- [A post that was stamped in the future kept its repeat out](store/a-post-stamped-in-the-future.md)
 - [A posted link error hid a dead GPU](store/a-posted-link-error-hid-a-dead-gpu.md)
 - [A quiet lane stayed sick after its disk had room again](store/a-quiet-lane-stayed-sick.md)
 - [A replaced rank that woke could overwrite its replacement's own state](store/a-paused-rank-replaced-a-later-post.md)
@@ -504,10 +556,13 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A buffer that is None between steps turned a kill into the job's end](training/a-buffer-that-is-none-between-steps.md)
 - [A change to own state after the block was undone](training/own-state-changed-after-the-block.md)
 - [A changed stride looks like a skipped item](training/a-changed-stride-looks-like-a-skip.md)
+- [A checkpoint lacked the sum that `reduce(buffers=...)` carried](training/flat-sum-lost-at-a-checkpoint.md)
 - [A checkpoint's table replaced one of another size](training/a-resized-table-was-made-to-fit.md)
+- [A counter that fell behind while its replica sat out was not checked](training/counter-fell-behind-while-sitting-out.md)
 - [A curriculum's setting started a pass again](training/a-curriculum-started-a-pass-again.md)
 - [A deputy overwrote what its lead had confirmed](training/deputy-overwrites-confirmed-export.md)
 - [A deputy's old draft overwrote newer exports](training/stale-draft-overwrites-export.md)
+- [A division of 64-bit gradients was taken for clipping](training/a-division-in-64-bits-was-taken-for-clipping.md)
 - [A fault in an epoch's first step put a loader back into the last epoch](training/own-loader-at-epoch-start.md)
 - [A final export was taken for the one before the first step](training/last-export-taken-for-the-first.md)
 - [A generator that keeps a batch in hand loses it in a fault](training/a-generator-with-a-batch-in-hand.md)
@@ -521,6 +576,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A lead that was lost with the coordinator left no export](training/a-lead-lost-with-the-coordinator.md)
 - [A lead that was only paused overwrote newer exports](training/paused-lead-overwrites-export.md)
 - [A lent item lost its class](training/a-lent-item-lost-its-class.md)
+- [A limit hid that a total was counted from `job.step`](training/a-limit-hid-a-counted-total.md)
 - [A list of tasks that a count had cut short trained the wrong task](training/shortened-task-list-trains-the-wrong-task.md)
 - [A load cut a `deque` in a `Counts` loose from the script](training/deque-cut-loose.md)
 - [A load cut a learning rate that is a tensor loose from the script](training/rate-tensor-cut-loose.md)
@@ -538,6 +594,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A loop that was left while a replica healed saved nothing](training/nothing-saved-on-sigterm-in-a-swap.md)
 - [A metric shared after a checkpoint's step was lost by a restart](training/shared-metric-lost-at-checkpoint.md)
 - [A metric shared after a run's last step was not averaged in the rerun](training/last-metric-not-averaged.md)
+- [A model that had yet to grow hid the count that says how far](training/grown-model-hid-its-count.md)
 - [A model with a TorchScript part could not train](training/a-scripted-module-could-not-train.md)
 - [A new process overwrote earlier epochs' exports with untrained weights](training/ended-loops-export-again.md)
 - [A new process took the first round of a `zip` over the only own loader](training/zip-over-the-only-own-loader.md)
@@ -550,9 +607,14 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A phase began with the setting of the phase before](training/setting-of-the-phase-before.md)
 - [A phase that was passed without its loop opened twice](training/a-passed-phase-opened-twice.md)
 - [A plain variable that is set at one step is lost in a restart](training/setting-at-one-step-lost.md)
+- [A process that missed a `break` does not run the lines after the loop](training/a-missed-break-ends-a-process.md)
 - [A progress bar in the lead alone made a restart fail](training/progress-bar-in-the-lead-refused.md)
+- [A ramp of batch sizes skipped samples](training/a-ramp-of-batch-sizes-skipped-samples.md)
 - [A rank that was paused before its load failed the whole job](training/a-pause-in-a-restart-failed-the-job.md)
 - [A rank's network thread drew from the script's `random`](training/jitter-from-the-scripts-random.md)
+- [A rehearsal did not put back a file that it edited in place](training/a-rehearsal-edited-a-real-file.md)
+- [A rehearsal that ended late could destroy a newer real file](training/a-late-rehearsal-put-back-an-old-file.md)
+- [A replaced replica's gradient counts in the step in flight](training/a-replaced-gradient-counts-in-flight.md)
 - [A replaced writer renamed its draft over a newer export](training/replaced-writer-renames-late.md)
 - [A replacement in a rerun trained an ended task](training/replacement-after-a-rerun-trains-the-wrong-task.md)
 - [A replacement kept what its warm-up had put in own state](training/a-warm-up-left-own-state.md)
@@ -564,6 +626,8 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A replica that had lost a patrol had its errors applied until its swap](training/a-loser-went-untested.md)
 - [A replica that looped over its own file names failed after a swap](training/own-file-names-refused.md)
 - [A replica that rejoined at an epoch's end read on in the old epoch](training/rewind-undoes-the-next-epochs-start.md)
+- [A replica that was back from a pause failed for a setting that one step would renew](training/returning-replica-failed-for-a-stale-setting.md)
+- [A rerun after a `break` applied the last gradient again](training/left-over-gradient-applied-twice.md)
 - [A rerun counted its total again](training/a-rerun-counted-its-total-again.md)
 - [A rerun repeated epochs whose totals came from `job.step`](training/a-total-counted-through-a-tuple.md)
 - [A rerun trained a phase again that early stopping had ended](training/rerun-reopens-ended-phase.md)
@@ -573,6 +637,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A rerun with other replicas was not refused](training/other-replicas-were-not-refused.md)
 - [A rescue checkpoint held an open attempt's change to the weights](training/rescue-applies-forward-twice.md)
 - [A restart after `sys.exit(0)` ran the lines for a finished training](training/exit-then-restart-falls-through.md)
+- [A restart whose first step had fewer members was refused](training/restart-with-fewer-members-refused.md)
 - [A restart without the checkpoint's writer was not checked](training/a-restart-without-the-writer.md)
 - [A restart's update was unchecked](training/a-restarts-update-was-unchecked.md)
 - [A resume cut gradients loose from the script's flat buffer](training/flat-gradients-cut-loose.md)
@@ -585,6 +650,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A running buffer in no `state_dict` was lost in a full restart](training/running-buffers-lost-in-a-restart.md)
 - [A sampler in `own=` started again after a kill](training/a-load-that-shows-only-later.md)
 - [A scheduler by epochs in an automatic loop was not refused](training/epoch-scheduler-not-refused.md)
+- [A scheduler that was frozen, or counted in a tensor, was not restored](training/a-frozen-scheduler-was-not-found.md)
 - [A score from a replica that sat out counted as a further evaluation](training/late-share-counts-again.md)
 - [A script that chose its data by `step.batch` was refused for a stream that all read](training/a-shared-stream-beside-the-batch.md)
 - [A script that stops by `job.step` between epochs is refused in a new process](training/rerun-stops-by-its-step-too-soon.md)
@@ -592,12 +658,16 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A second call of `track` dropped the first's objects](training/second-track-drops-the-first.md)
 - [A second loop of `job.begin` trained nothing](training/a-second-begin-trained-nothing.md)
 - [A second replacement skipped whole epochs](training/joiner-skips-epochs.md)
+- [A second scheduler went unstepped](training/a-second-scheduler-went-unstepped.md)
+- [A seed or a tally hid that replicas read the same data](training/a-seed-hid-the-same-data.md)
 - [A shuffle buffer was drawn anew](training/a-shuffle-buffer-was-drawn-anew.md)
+- [A skipped update's flat gradient was added after a resume](training/skipped-flat-gradient-added-on-resume.md)
 - [A slow export between loops had its writers replaced](training/slow-export-between-loops.md)
 - [A slow name server held every twin as NCCL's group formed](training/a-group-waited-for-name-servers.md)
 - [A slow warm-up, or a slow start, was named as a hang](training/a-warm-up-named-as-hung.md)
 - [A sound loop that skipped its first updates was refused](training/first-updates-skipped.md)
 - [A sound spare was named after the last loop](training/spare-blamed-after-last-loop.md)
+- [A source that carried a place from pass to pass began again](training/a-source-carried-a-place-across-passes.md)
 - [A source that is set back and read ahead by its own method gives one wrong batch](training/read-ahead-by-its-own-method.md)
 - [A spike came back through own state](training/a-spike-came-back-through-own-state.md)
 - [A stand-in for a random sampler lost writes, and missed a lazy `BatchSampler`](training/a-wrapper-took-a-samplers-place.md)
@@ -627,6 +697,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A warm-up acted on a metric that had been shared long before](training/an-old-metric-acted-again.md)
 - [A warm-up left a script's generator out of place](training/a-warm-up-moved-a-generator.md)
 - [A warm-up's metric was averaged into `step.shared`](training/warm-up-metric-shared.md)
+- [A weight that the passes began to change was sent to a joiner half changed](training/late-change-through-data-sent-to-a-joiner.md)
 - [A weight with other strides ended the job at one kill](training/other-strides-ended-the-job.md)
 - [A witness had no place among the members](training/a-witness-had-no-place-among-the-members.md)
 - [A wrapped loader began its pass again in a rerun](training/a-wrapped-loader-began-its-pass-again.md)
@@ -634,9 +705,11 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A wrapped loader resumed in the first epoch's order](training/a-wrapped-loader-lost-its-epoch.md)
 - [A wrapped loader went on with the last epoch's pass](training/a-wrapped-loader-kept-an-old-pass.md)
 - [A writer's error got a sound script refused after a restart](training/a-wrong-record-ended-the-job.md)
+- [A writer's wrong update stayed in its checkpoint](training/wrong-update-stayed-in-the-checkpoint.md)
 - [Accumulated gradients were lost by a `zero_grad()` before the loop](training/carried-gradient-lost.md)
 - [After a `break` out of `job.phases`, a new process trained in the wrong loop](training/wrong-loop-after-break.md)
 - [An `own=` loader repeated samples with another number of replicas](training/own-loader-other-replicas.md)
+- [An automatic block left its gradients](training/the-last-gradients-stayed.md)
 - [An early stop by a list or a `NamedTuple` was trained past](training/a-missed-break-on-a-list.md)
 - [An early stop by an attribute, a NumPy flag or an `Enum` was trained past](training/a-flag-of-another-kind-trains-on.md)
 - [An early stop that returned its loss trained on after a restart](training/returned-loss-trains-on.md)
@@ -644,7 +717,9 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [An early stop that returns a score with a first value trained on after a restart](training/initialised-score-trains-on.md)
 - [An epoch's end forgot that replicas had matched](training/an-epoch-forgot-that-replicas-matched.md)
 - [An epoch's mean loss ended the job](training/an-epochs-mean-ended-the-job.md)
+- [An error after a loop restarted the job for ever](training/an-error-after-the-loop-restarted-for-ever.md)
 - [An error that the script had caught broke a resume](training/a-caught-error-broke-a-resume.md)
+- [An exit on purpose before the loop was refused](training/an-exit-before-the-loop-was-refused.md)
 - [An export before the first loop was written again with trained weights](training/first-export-overwritten.md)
 - [An export is lost if its lead and its deputy both die](training/lead-and-deputy-both-died.md)
 - [An export was never written when the lead's host had two replicas](training/export-lost-with-leads-host.md)
@@ -653,10 +728,13 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [An optimizer that nothing stepped was not refused](training/an-idle-optimizer-was-not-refused.md)
 - [An optimizer's lists of tensors were rounded by a load](training/nested-optimizer-state-rounded.md)
 - [An overflow named a sound host if the scaler was wrapped](training/a-wrapped-scaler-was-missed.md)
+- [An untracked average of the weights began again](training/an-untracked-average-began-again.md)
 - [An untracked counter starts again in a new process](training/an-untracked-counter-starts-again.md)
+- [An untracked head with its own optimizer was not refused](training/an-untracked-head-was-not-refused.md)
 - [An untracked loader started again in a new process](training/untracked-loader-starts-again.md)
 - [An untracked scheduler started again after a rerun](training/untracked-scheduler-starts-again.md)
 - [Clipping before `reduce()` was not refused in bfloat16](training/bfloat16-clipping-not-refused.md)
+- [Clipping is missed if the script sets its gradients itself](training/clipping-of-set-gradients-is-missed.md)
 - [Clipping that bit few elements was missed](training/clipping-of-few-elements-was-missed.md)
 - [Copying an export between loops failed the job after a swap](training/copy-of-an-export-fails-the-job.md)
 - [Deleting an earlier run's steps lost own state and shared metrics](training/a-parent-lacked-what-came-late.md)
@@ -677,13 +755,16 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [NaN buffers were saved, and sound checkpoints pruned](training/nan-buffers-were-saved.md)
 - [One added line let a rerun overwrite the export before the first step](training/edited-script-overwrites-first-export.md)
 - [One call of `steps` that served several phases failed after a swap](training/one-call-of-steps-in-many-phases.md)
+- [One flipped weight ended a job of two replicas, and blamed the script](training/flipped-weight-ended-two-replicas.md)
 - [One pipeline stage turned the checks off for another's spike](training/one-stage-turned-the-checks-off.md)
 - [Passes that write gradients by address trained nothing](training/a-graphs-gradients-were-cut-loose.md)
+- [Phases with names were skipped twice](training/named-phases-were-skipped-twice.md)
 - [Printing `job.step` let a restart write an earlier export again](training/printed-step-overwrites-export.md)
 - [Pruning between loops failed the next recovery](training/pruning-failed-a-recovery.md)
 - [Random constants differed between replicas after a restart](training/random-constants-differed-after-a-restart.md)
 - [Repeats piled up in `reduce(buffers=...)`](training/repeats-piled-up-in-flat-gradients.md)
 - [Repeats stayed in a buffer that grows](training/repeats-stayed-in-a-growing-buffer.md)
+- [Repeats stepped a hand-written scheduler](training/repeats-stepped-a-scheduler.md)
 - [Replicas that broke from one iterator at different steps were refused](training/replicas-that-break-at-different-steps.md)
 - [Resetting a hidden state every ten steps made a rerun fail](training/reset-attribute-refuses-rerun.md)
 - [Rounding under autocast convicted a sound host](training/autocast-had-the-exact-floor.md)
@@ -691,6 +772,9 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [Sums in no fixed order convicted sound hosts](training/unordered-sums-convicted-hosts.md)
 - [Survivors stand still while a joiner copies](training/survivors-wait-for-a-joiners-copy.md)
 - [Tasks that were taken by turns were refused](training/tasks-by-turns-were-refused.md)
+- [The generated loops' bound on repeats could not fail where every step saves](training/bound-on-repeats-could-not-fail.md)
+- [The lines after a loop found no gradients after a restart](training/last-gradient-lost-after-a-loop.md)
+- [The update in place of a first NaN was not clipped](training/first-update-after-a-nan-was-not-clipped.md)
 - [Three holes in the steps that make up](training/holes-in-the-steps-that-make-up.md)
 - [Totals that were added up fell short](training/added-totals-fell-short.md)
 - [Two hosts that gave NaN agreed with each other](training/two-nan-hosts-agreed.md)
@@ -723,15 +807,18 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A dead GPU's NVLink peers were convicted with it](verdicts/links-to-a-dead-gpu.md)
 - [A dead host that had lost its place was never named if coordinators restarted](verdicts/a-leaver-and-new-coordinators.md)
 - [A dead host was named after 106 s, of which the machine stood still for 52](verdicts/a-verdict-after-the-machine-stood-still.md)
+- [A dead path got a second verdict, which named nobody](verdicts/a-second-verdict-for-a-dead-path.md)
 - [A dead port that carried one group's traffic was dismissed as unused](verdicts/a-second-port-was-dismissed.md)
 - [A dead port was taken for a hang](verdicts/a-dead-port-is-taken-for-a-hang.md)
 - [A frozen donor was never named while a joiner waited](verdicts/a-frozen-donor-beside-a-joiner.md)
+- [A frozen host that broke the job was not named if no coordinator was up](verdicts/a-frozen-host-that-nobody-probed.md)
 - [A hang beside a busy thread was named only at its peers' time-out](verdicts/a-hang-beside-a-busy-thread-named-late.md)
 - [A hang first got a verdict that named nobody, by bad luck](verdicts/one-look-at-the-deadline.md)
 - [A hang got no verdict until an allowance that no script had declared ran out](verdicts/hangs-within-an-allowance.md)
 - [A hang in the first stage of the only pipeline was named only at the time-out](verdicts/a-lone-first-stage.md)
 - [A hang in very long passes is named after over 60 s](verdicts/a-hang-in-very-long-passes.md)
 - [A hang is not named while every other host is blind](verdicts/a-hang-among-blind-hosts.md)
+- [A hang was named late if its agent stalled meanwhile](verdicts/a-hang-and-a-stalled-agent.md)
 - [A healthy script with no process group got a verdict](verdicts/a-script-with-no-group.md)
 - [A held verdict hid a later fatal record](verdicts/a-record-behind-a-held-verdict.md)
 - [A host that fell silent later hid a rank that was stuck in an operation](verdicts/a-later-silence-hid-a-stuck-rank.md)
@@ -753,18 +840,24 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A pause just after a cut was timed from the cut](verdicts/a-pause-just-after-a-cut.md)
 - [A port that died during a load was named only when the load ended](verdicts/a-port-that-died-during-a-load.md)
 - [A port that really stopped its host was excused](verdicts/a-used-port-that-was-excused.md)
+- [A profiler's brief stop ended an allowance, and restarted a wait](verdicts/a-profilers-stop.md)
 - [A rack's flapping uplink had a host outside it named as flaky](verdicts/a-flapping-rack-and-a-bystander.md)
 - [A rack's lost uplink was blamed on the hosts outside it](verdicts/a-cut-judged-as-a-whole.md)
 - [A rank that died of a dead GPU's link was named, if it died after that GPU's plan](verdicts/a-link-victim-after-the-plan.md)
+- [A rank that waited for a file was named when its agent was restarted](verdicts/a-reader-whose-agent-was-restarted.md)
+- [A rank that waited for a server was named as hung](verdicts/a-stalled-download.md)
 - [A rank that waits on a file is named as hung](verdicts/a-wait-on-a-file.md)
 - [A rank that was slow to exit was named without its error](verdicts/a-rank-that-was-slow-to-exit.md)
 - [A ready rank was named as hung while a cut-off twin owed it the word to begin](verdicts/a-ready-rank-that-was-owed-the-word.md)
 - [A replacement's dead port was not named](verdicts/a-dead-port-under-a-replacement.md)
 - [A restart failed on a taken port](verdicts/a-restart-failed-on-a-taken-port.md)
+- [A restarted coordinator named a spare that had been switched off](verdicts/a-spare-that-was-switched-off.md)
 - [A script outran the eight ports of a store](verdicts/a-script-that-outran-its-ports.md)
 - [A second slow host in one place was not named, and freed the first](verdicts/a-second-slow-host-in-one-place.md)
+- [A silent host was offered for a symptom from before its fault](verdicts/probes-dated-a-silence-too-early.md)
 - [A site's test hung as it cleaned up](verdicts/a-test-that-missed-a-reused-pid.md)
 - [A slow host's verdict closed wrongly, or never](verdicts/a-slow-hosts-verdict-that-closed-wrongly.md)
+- [A sound host was convicted of a link's error because its clock was wrong](verdicts/a-link-error-and-a-wrong-clock.md)
 - [A split between two replicas got no verdict, and then a false one as it healed](verdicts/a-split-with-no-verdict.md)
 - [A split in half got no verdict while one side trained](verdicts/a-split-was-only-a-lead.md)
 - [A stalled agent convicted its host during a shared pause](verdicts/a-stalled-agent-in-a-shared-pause.md)
@@ -794,15 +887,18 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [An unused port makes a sound replica sit out](verdicts/an-unused-port-dropped-a-replica.md)
 - [An upload in a thread or a child was taken for a hang](verdicts/an-upload-was-dormant.md)
 - [Checks that had been eased](verdicts/checks-that-had-been-eased.md)
+- [Every replica stood still for one adapter that dropped the job's traffic](verdicts/every-replica-waited-for-one-adapter.md)
 - [Failures of new processes counted as repeats, however much had been trained between](verdicts/start-up-failures-far-apart.md)
 - [GPUs that failed alike were called the job's error, 3 ms before the cause told](verdicts/the-cause-was-the-last-to-die.md)
 - [Late and wrong answers about hosts that could not be seen](verdicts/hosts-out-of-sight.md)
 - [One adapter that dropped the job's traffic restarted sound replicas](verdicts/dead-paths-that-meet.md)
+- [One end of a dead path was named alone, if either end was blind](verdicts/the-blind-end-of-a-dead-path.md)
 - [One fault got two verdicts, with nothing to link them](verdicts/one-fault-with-two-unlinked-verdicts.md)
 - [One host with no agent idled the whole job](verdicts/a-host-that-starts-no-rank.md)
 - [One open fatal record hid every later death by a GPU's error](verdicts/one-record-hid-every-death.md)
 - [One unused port made its host flaky](verdicts/one-port-made-its-host-flaky.md)
 - [Only part of a rack that was cut off was named](verdicts/half-a-rack-was-named.md)
+- [Open verdicts, and whether any rule could do better](verdicts/what-agents-cannot-tell-apart.md)
 - [Restarts in turn put a stopped host's verdict off](verdicts/restarts-in-turn.md)
 - [Sound hosts were named for agents that had slept past the time-out](verdicts/an-agent-that-slept-past-the-time-out.md)
 - [Stalls of an unchanged script that no rank can show](verdicts/stalls-that-no-rank-can-show.md)
