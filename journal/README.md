@@ -118,6 +118,7 @@ guesses. An entry describes the code as it was when the entry was written, so it
 - [Making CI steady](steady-ci.md)
 - [The transformer tests on crowded cores](transformer-tests-on-crowded-cores.md)
 - [Errors that look like sound jobs](errors-that-look-like-sound-jobs.md)
+- [Second runs of the checks of numbers](second-runs-of-the-checks-of-numbers.md)
 - [Putting the simulator's checks back](strict-checks-again.md)
 - [Work that is kept only in history](work-that-is-kept-in-history.md)
 
