@@ -858,6 +858,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A site's test hung as it cleaned up](verdicts/a-test-that-missed-a-reused-pid.md)
 - [A slow host's verdict closed wrongly, or never](verdicts/a-slow-hosts-verdict-that-closed-wrongly.md)
 - [A sound host was convicted of a link's error because its clock was wrong](verdicts/a-link-error-and-a-wrong-clock.md)
+- [A sound waiter is fenced if the coordinators restarted after a host went silent](verdicts/ambiguous-after-the-coordinators-restarted.md)
 - [A split between two replicas got no verdict, and then a false one as it healed](verdicts/a-split-with-no-verdict.md)
 - [A split in half got no verdict while one side trained](verdicts/a-split-was-only-a-lead.md)
 - [A stalled agent convicted its host during a shared pause](verdicts/a-stalled-agent-in-a-shared-pause.md)
