@@ -10,6 +10,7 @@
 | `63cdf59` | 26, shared with other tests | 1.9, 64, 128 | **Failed.** Each root was right and no event was lost. But there were four plans, only the roots were swapped, and 191 replicas trained at the end |
 | `2a4fd9a`, with the same source | All | 0.15, 50.4, 50.3 | Passed. None of 7.4 million events was lost |
 | `6b3f4a1f`, for 0.3.0 | All | 0.32, 51.6, 50.4 | Passed. None of 7.4 million events was lost. Survivors lost 56.6 s in all, which is not traced |
+| `76b38e08`, three runs | All | Up to 190 | [One failed, and one more was late](bugs/verdicts/the-main-jobs-dead-host-is-named-late.md) |
 
 Steps took up to 29 s in the second run, so a lack of CPU is the likely cause. That was not traced, and `905bcab` was not run so.
 

@@ -908,6 +908,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [The deadline ran for an error that never came](verdicts/a-verdict-owed-for-an-error-that-never-came.md)
 - [The larger side of a cut sat out](verdicts/the-larger-side-sat-out.md)
 - [The last host to be woken was named as hung](verdicts/a-job-that-woke-host-by-host.md)
+- [The main job's dead host is named late](verdicts/the-main-jobs-dead-host-is-named-late.md)
 - [The only replica's first stage was named while it waited for data](verdicts/a-loader-in-the-only-replica.md)
 - [The sound one of two that disagree stays aside](verdicts/the-sound-one-of-two-that-disagree.md)
 - [Twins that all hang at one point are not named](verdicts/twins-that-hang-alike.md)
