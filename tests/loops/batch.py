@@ -24,6 +24,7 @@ from tests.loops.recipe import (
     draw,
     draw_at_an_end,
     draw_with_breaks,
+    draw_with_flat,
     draw_with_orders,
     draw_with_rounds,
     draw_with_whiles,
@@ -65,11 +66,13 @@ def main():
     parser.add_argument("--rounds", action="store_true", help="streams, plain calls and exports")
     parser.add_argument("--orders", action="store_true", help="odd loaders, schedulers and totals")
     parser.add_argument("--whiles", action="store_true", help="--rounds, in a `while`")
+    parser.add_argument("--flat", action="store_true", help="gradients in a flat tensor")
     options = parser.parse_args()
     make = draw_with_breaks if options.breaks else draw_at_an_end if options.at_ends else draw
     make = draw_with_rounds if options.rounds else make
     make = draw_with_orders if options.orders else make
     make = draw_with_whiles if options.whiles else make
+    make = draw_with_flat if options.flat else make
     if options.recipe:
         recipes = [msgspec.json.decode(options.recipe.read_bytes(), type=Recipe)]
     elif ":" in options.seeds:

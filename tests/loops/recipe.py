@@ -72,6 +72,8 @@ class Recipe(Struct, frozen=True, kw_only=True, omit_defaults=True):
     scales_unseen: bool = False  # that is done through `.data`, which changes no version
     update_every: int = 1  # gradients add up over this many steps
     zeroes: str = "first"  # or "last", or "in place"
+    flat: str = ""  # the head's gradients are "views" of one tensor, or are in `reduce`'s "buffers"
+    clears_flat_first: bool = False  # as a sum begins, and not after its update
     # Around the steps
     data: str = (
         "batch"  # or "sampler", "own loader", "own iterator", "own generator" or "own stream"
@@ -256,6 +258,18 @@ def draw_with_orders(seed):
         totals=rng.choice(("", "counted", "" if is_rerun else "added")),
         prints_mean=not is_rerun and rng.random() < 0.5,
     )  # fmt: skip
+
+
+def draw_with_flat(seed):
+    """A loop of any other kind, made manual, with some gradients in a flat tensor."""
+    rng = random.Random(f"with flat {seed}")
+    recipe = rng.choice((draw, draw_at_an_end, draw_with_rounds, draw_with_orders))(seed)
+    if not recipe.overflow and rng.random() < 0.4:
+        recipe = replace(
+            recipe, update_every=rng.choice((2, 3)), zeroes="last", scales_gradients=False
+        )
+    flat = rng.choice(("views", "buffers", "buffers"))
+    return replace(recipe, manual=True, flat=flat, clears_flat_first=rng.random() < 0.5)
 
 
 def _draw_faults(rng, steps, epochs, replicas, shards):

@@ -22,6 +22,7 @@ import torch.distributed as dist
 import firstfault.torch
 
 sys.path.insert(0, str(Path(__file__).parents[2]))
+from tests.loops.flat import Flat
 from tests.loops.journal import Journal
 from tests.loops.parts import DATASET_ROWS, ROWS, Parts, Sum, draw_from, open_file, own_source
 from tests.loops.recipe import Recipe
@@ -46,6 +47,7 @@ class Loop:
         named = job.tensor_group if recipe.split == "tensor" else job.pipeline_group
         self.group = named if recipe.named_groups else None
         self.parts = Parts(recipe, self.shard, job.replica, firstfault.torch.Counts)
+        self.flat = Flat(recipe, self.parts.model)
         self.source = own_source(recipe, job.replica, job)
         self.sampler = job.sampler(DATASET_ROWS, ROWS) if recipe.data == "sampler" else None
         self.journal = Journal(folder, job.replica, self.shard)
@@ -157,16 +159,21 @@ class Loop:
         time.sleep(recipe.step_s if is_calm else SLOW_STEP_S)
         parts.begin_step()
         seed = self.read(step) if seed is None else seed
+        self.flat.before_backward(step.number)
         loss = self.communicate(parts.backward(step.batch, seed))
+        self.flat.after_backward()
         if recipe.score == "shared":
             self.job.share(loss=loss)
         self.suffer("before reduce")
         if recipe.stops and self.is_last(step) and self.shard == recipe.shards - 1:
             self.job.stop()
-        if recipe.reduces_by_hand and (not recipe.plain_calls or self.job.reduce(step)):
-            step.reduce()
+        buffers = self.flat.buffers
+        if recipe.reduces_by_hand and (not recipe.plain_calls or self.job.reduce(step, buffers)):
+            step.reduce(buffers)
+            self.flat.take_out()
             self.decided()
             self.communicate(parts.after_reduce(step.number))
+            self.flat.after_update(step.number)
 
     def read(self, step):
         """Returns a seed that stands for the data."""

@@ -1,6 +1,6 @@
 # A model that had yet to grow hid the count that says how far
 
-**Found by** an independent model tester (`grown_model_hides_its_count.py`).
+**Found by** an independent model tester (clients-n11, `grown_model_hides_its_count.py`).
 
 **How it showed.** A script grows its model after `track` by a tracked count. A full restart failed,
 unless the count was tracked first.
