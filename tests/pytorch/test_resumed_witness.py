@@ -181,3 +181,27 @@ def test_a_restart_without_the_checkpoints_writer_is_checked_too(job):
     done = job(script, hosts=3, flags=["--spares=0"])
     assert done.status == 1, done.output
     assert "after the restart from a checkpoint, step 10 gives other gradients" in done.output
+
+
+@pytest.mark.parametrize("how", ["plain", "sharded"])
+def test_an_automatic_loops_last_gradient_can_be_read_but_is_not_added_to(job, how):
+    script = """
+        if sys.argv[1] == "sharded":
+            from torch.distributed import device_mesh, fsdp
+            fsdp.fully_shard(model, mesh=device_mesh.init_device_mesh("cpu", (1,)))
+        job.track(model, torch.optim.SGD(model.parameters(), 0.1))
+        bias, found = model.bias, []
+        def look():
+            found.append(bias.grad is not None and bias.grad.sum().item())
+        for step in job.steps(2):
+            with step:
+                (5 * model(torch.ones(2))).backward()
+            if sys.argv[1] == "plain":
+                torch.autograd.grad(model(torch.ones(2)), [bias])
+        look()
+        for _ in range(2):
+            model(torch.ones(2)).backward(), look()
+        note(found=found)
+    """
+    for _ in ("first run", "rerun, which takes no step"):
+        assert job(script, how, hosts=1).notes[0]["found"] == [5, 1, 2]

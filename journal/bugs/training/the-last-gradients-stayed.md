@@ -11,6 +11,7 @@
 **What failed.** Clearing them as the block ends broke one of our own tests, which reads them after it, as a script that logs
 their norm would.
 
-**Cost.** A line that reads a gradient after the loop, or after `torch.autograd.grad`, finds None (torch-p4), as the manual said.
+**Cost.** A line that reads a gradient after the loop, or after `torch.autograd.grad`, found None, which is
+[mended](gradients-gone-after-a-loop.md).
 
 **Tests.** `test_no_later_pass_adds_to_an_automatic_blocks_gradient`.

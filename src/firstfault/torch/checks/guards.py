@@ -247,10 +247,6 @@ class Guards:
         for each in parameters:
             if each.requires_grad and each.is_leaf and each not in self._hooks:
                 self._hooks[each] = each.register_post_accumulate_grad_hook(self._after_backward)
-                if self._automatic:
-                    self._hooks[id(each), "before"] = each.register_hook(
-                        self._automatic.before_backward
-                    )
 
     def _after_backward(self, parameter: torch.Tensor) -> None:
         skeleton.place_gradient(parameter)

@@ -32,7 +32,6 @@ class Automatic:
         ]
         self._empty_steps: int | None = 0  # None once any step has had a gradient
         self.is_stepping = self._is_suspect = self._had_a_gradient = False
-        self._are_spent = False  # the gradients
         if not self._optimizers:
             raise RefusalError(
                 "track() was given no torch.optim.Optimizer; for a wrapper or an update of your "
@@ -68,27 +67,24 @@ class Automatic:
         self._is_suspect = ran_backward and self._empty_steps is not None and self._are_finite()
         self._had_a_gradient = self._is_suspect and self._has_a_gradient()
 
-    def check_has_trained(self) -> None:
-        """At the loop's end."""
+    def end(self) -> None:
+        """The lines after the loop find its last step's gradients, or none."""
         if (self._empty_steps or 0) >= STEPS_TO_SHOW_A_GRADIENT:
             raise _no_gradient()
+        if not self._state.spent:
+            self.clear()
 
     def update(self, number: int) -> None:
         self._check_gradients(number)
         self._step_optimizers()
-        self._are_spent = True
+        self._state.spend_gradients()
         self.check_schedules()
         for scheduler in self._schedulers:
             scheduler.step()
         self.note_schedules()
 
-    def before_backward(self, _: torch.Tensor) -> None:
-        """The lines after a block may read its gradients, but a pass there must not add to them."""
-        if self._are_spent:
-            self.clear()
-
     def clear(self) -> None:
-        self._are_spent = False
+        self._state.spent.clear()
         for parameter in self._state.parameters():
             parameter.grad = None
 

@@ -590,8 +590,7 @@ class Loop:
         self.guards.close_passes(counts=False)
         if self._automatic and point.holds_state:
             self._automatic.check_schedules()
-            self._automatic.check_has_trained()
-            self._automatic.clear()
+            self._automatic.end()
         runtime.position.end_passes()
         self._checkpoints.wait()
         if was_in_step := point.holds_state:

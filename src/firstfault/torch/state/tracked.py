@@ -27,6 +27,7 @@ from firstfault.torch.state.own import Own
 from firstfault.torch.state.setup import Setup, parameters_of
 from firstfault.torch.state.shaking import shaken
 from firstfault.torch.state.snapshot import Snapshot
+from firstfault.torch.state.spent import Spent
 
 SMALL_BYTES = 1024  # a count or a rate, which a loop may change at any line
 MAX_WRAPPERS = 3  # around an optimizer
@@ -36,6 +37,7 @@ _LOOSE = "parameters in no module"
 _CARRIED = "gradients yet to be applied"
 _ZEROED = "gradients that are kept as zeros"  # None unless the script keeps any past their step
 _LEFT_OVER = "gradients that the loop has left"
+_SPENT = "the next backward pass clears those"
 _UNSAVED = "buffers in no state_dict"  # which has none that is None
 _CHANGING = "those of them that the script changes"
 _GROWING = "buffers whose shapes the passes change"
@@ -73,7 +75,7 @@ class State:
         self._names = list(_names(self.objects))
         self._places = {each: at for at, each in enumerate(self._as_listed())}
         self.inventory, self._gradients = Buffers(self.modules), Gradients(self.parameters)
-        self.setup = Setup(self.parameters, self.objects)
+        self.setup, self.spent = Setup(self.parameters, self.objects), Spent()
         self.saved_step = -1  # of the latest checkpoint that was taken of it
         self._marked_versions: dict[torch.Tensor, int] = {}
         self._marked_digests: dict[torch.Tensor, bytes] = {}
@@ -112,6 +114,18 @@ class State:
 
     def carriers(self, gradients: Sequence[torch.Tensor]) -> list[torch.Tensor]:
         return self._gradients.carriers(gradients)
+
+    def spend_gradients(self) -> None:
+        self.spent.note(self._as_listed())
+        for module in self._sharded():
+            self.spent.watch(_gathered(module))
+
+    def _watch_once_gathered(self, module: Any) -> None:
+        def watch(*_: object) -> None:
+            hook.remove()
+            self.spent.watch(_gathered(module))
+
+        hook = module.register_forward_hook(torch.compiler.disable(watch))
 
     def keep_room_for_gradients(self) -> None:
         self._gradients.keep_room()
@@ -235,6 +249,7 @@ class State:
         self._is_marked_by_content, self._served_digests = by_content, {}
         self.inventory.mark(by_content)
         if by_content:  # as in a loop's first attempt
+            self.spent.clear()
             self._gradients.drop_left_over()
         self._gradients.mark()
         self._tie_dropout_to_the_generator()
@@ -316,7 +331,7 @@ class State:
 
     def _left_over(self, course: Course) -> dict[str, Any]:
         found = self._gradients.left_over() if course.ending else {}
-        return {_LEFT_OVER: found} if found else {}
+        return {_LEFT_OVER: found, _SPENT: bool(self.spent)} if found else {}
 
     def _absent(self) -> dict[str, Any]:
         return {name: None for name, each in self.inventory.state().items() if each is None}
@@ -430,6 +445,7 @@ class State:
         loose, carried, held = tree.pop(_LOOSE), tree.pop(_CARRIED), tree.pop(_HELD, ())
         zeroed, left_over = tree.pop(_ZEROED, None), tree.pop(_LEFT_OVER, {})
         flat, is_mid_sum = tree.pop(_FLAT, ()), tree.pop(_MID_SUM, False)
+        are_spent = tree.pop(_SPENT, False)
         try:
             self._load_objects(list(tree.values()))
         finally:
@@ -440,6 +456,10 @@ class State:
             self._gradients.load_flat(flat, is_mid_sum)
             self._gradients.load(carried, zeroed)
             self._gradients.load_left_over(left_over)
+            if are_spent:
+                self.spend_gradients()
+                for module in self._sharded():
+                    self._watch_once_gathered(module)
         self.settle()
 
     def _load_objects(self, states: list[Any]) -> None:
@@ -492,10 +512,20 @@ def _has_nan(tensor: torch.Tensor) -> bool:
     return bool(tensor.isnan().any())
 
 
-def _holds_unsynced_gradients(module: Any) -> bool:
+def _groups_of(module: Any) -> Iterator[Any]:
     state = module._get_fsdp_state()
     groups = getattr(state, "_fsdp_param_groups", None)  # older releases have only one
-    for group in filter(None, [state._fsdp_param_group] if groups is None else groups):
+    return filter(None, [state._fsdp_param_group] if groups is None else groups)
+
+
+def _gathered(module: Any) -> list[torch.Tensor]:
+    """What a backward pass reaches in place of FSDP2's parameters, once a forward pass has run."""
+    parts = (each for group in _groups_of(module) for each in group.fsdp_params)
+    return [each._unsharded_param for each in parts if hasattr(each, "_unsharded_param")]
+
+
+def _holds_unsynced_gradients(module: Any) -> bool:
+    for group in _groups_of(module):
         for each in group.fsdp_params:
             whole = getattr(getattr(each, "_unsharded_param", None), "grad", None)
             is_held = whole is not None or each.unsharded_accumulated_grad is not None

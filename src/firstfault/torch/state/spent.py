@@ -1,0 +1,45 @@
+"""Gradients that an automatic block has applied: later lines may read them, but not add to them."""
+
+import weakref
+from collections.abc import Iterable, Sequence
+from functools import partial
+from typing import Any
+
+import torch
+from torch.autograd.graph import get_gradient_edge
+
+
+class Spent:
+    def __init__(self) -> None:
+        self._gradients: dict[torch.Tensor, weakref.ref[torch.Tensor]] = {}  # by parameter
+        self._watched: set[torch.Tensor] = set()
+        self._hooks: dict[torch.Tensor, Any] = {}
+
+    def __bool__(self) -> bool:
+        return bool(self._gradients)
+
+    def note(self, parameters: Sequence[torch.Tensor]) -> None:
+        self._gradients = {p: weakref.ref(p.grad) for p in parameters if p.grad is not None}
+        self.watch(parameters)
+
+    def watch(self, leaves: Iterable[torch.Tensor]) -> None:
+        """A backward pass that reaches any of these clears them all."""
+        for each in leaves:
+            if each.requires_grad and each.is_leaf and each not in self._watched:
+                self._watched.add(each)
+                each.register_hook(partial(self._on_gradient, each))
+
+    def clear(self, *_: object) -> None:
+        while self._gradients:
+            parameter, spent = self._gradients.popitem()
+            if parameter.grad is spent():
+                parameter.grad = None
+
+    def _on_gradient(self, parameter: torch.Tensor, _: torch.Tensor) -> None:
+        """`torch.autograd.grad` comes here too, but does not run the node that adds to `.grad`."""
+        if self._gradients:
+            if parameter in self._hooks:
+                self._hooks[parameter].remove()
+            with torch.enable_grad():
+                node = get_gradient_edge(parameter).node
+            self._hooks[parameter] = node.register_prehook(self.clear)
