@@ -38,6 +38,48 @@ def test_a_coordinators_own_pause_is_nobodys_silence():
     assert silences(roster, 60.0) == {"h1": pytest.approx(2.0)}
 
 
+def listen(roster, from_s, to_s):
+    for tenth in range(10 * from_s, 10 * to_s + 1):
+        roster.hear("h0", BEAT, 0, tenth / 10)
+    return silences(roster, to_s)
+
+
+def test_a_short_pause_within_a_silence_counts_once_the_host_has_had_time_to_be_heard():
+    roster = roster_that_lost_h1()
+    assert listen(roster, 12, 13) == {"h1": pytest.approx(11.0)}
+    assert listen(roster, 16, 17) == {"h1": pytest.approx(12.0)}
+    assert listen(roster, 17, 18) == {"h1": pytest.approx(15.0)}
+    assert listen(roster, 18, 20) == {"h1": pytest.approx(20.0)}
+
+
+def test_but_not_while_its_heartbeat_may_be_in_a_queue():
+    roster = roster_that_lost_h1()
+    roster.read_to_s = 13.0
+    assert listen(roster, 12, 20) == {"h1": pytest.approx(11.0)}
+
+
+def test_nor_for_a_host_that_fell_silent_during_the_pause_or_after_it():
+    roster = roster_that_lost_h1()
+    roster.hear("h2", BEAT, 0, 10.0)
+    roster.hear("h1", BEAT, 0, 12.0)
+    assert listen(roster, 12, 20) == {"h1": pytest.approx(8.0), "h2": pytest.approx(8.0)}
+
+
+def test_nor_does_a_pause_in_which_the_host_could_have_come_and_gone():
+    assert listen(roster_that_lost_h1(), 40, 50) == {"h1": pytest.approx(20.0)}
+
+
+@pytest.mark.parametrize(
+    ("missing_s", "paused_s", "may_decide"), [(10, 2, True), (2, 2, False), (10, 30, False)]
+)
+def test_a_dead_host_does_not_keep_a_coordinator_waiting_after_each_short_pause(
+    missing_s, paused_s, may_decide
+):
+    roster, woke_s = roster_that_lost_h1(until_s=missing_s), missing_s + paused_s
+    listen(roster, woke_s, woke_s + 1)
+    assert roster.has_heard_enough(["h0", "h1"], woke_s + 1) == may_decide
+
+
 def test_a_heartbeat_that_may_be_in_a_queue_has_not_been_missed():
     roster = roster_that_lost_h1()
     roster.read_to_s = 0.5

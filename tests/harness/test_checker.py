@@ -54,6 +54,16 @@ def test_a_sound_run_passes_and_is_summed_up(sound, tmp_path):
     assert outcome.conclude(SCENARIO, seen.History.load(tmp_path / seen.FILE_NAME)) == result
 
 
+def test_a_run_on_real_processes_fails_if_its_verdict_takes_over_a_minute(sound):
+    ruled_s = ruling_of(sound)[0].at_s
+    real = [replace(e, mode="processes") if type(e) is seen.Finished else e for e in sound]
+    real = [each for each in real if type(each) is not seen.Stopped]  # only virtual time has those
+    for delay_s, is_late in ((50, False), (60, True)):
+        late = seen.History(replace(e, at_s=e.at_s + delay_s * (e.at_s >= ruled_s)) for e in real)
+        found = outcome.conclude(SCENARIO, late).violations
+        assert any(line.startswith("deadline:") for line in found) == is_late
+
+
 def test_an_acknowledged_batch_that_is_missing_or_changed(sound):
     held = sound.of(seen.Acked)[0].batches[0]
     for instead in ((), (replace(held, crc=held.crc ^ 1),)):

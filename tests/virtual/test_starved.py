@@ -6,6 +6,8 @@ from firstfault.agent.core.contract import Handshake
 from firstfault.agent.core.probes import Prober
 from firstfault.agent.core.stillness import Pauses
 from firstfault.job.spec import CAUTIOUS_TIMING
+from firstfault.sim.checker.run import Run
+from firstfault.sim.virtual.run import play
 from tests.virtual.scenes import fault, scene
 from tests.virtual.starving import KINDS, starved, trial, wrong_answers
 
@@ -44,6 +46,20 @@ def test_nor_for_one_side_of_a_cut():
     scenario = scene(*faults, seed=24, job=job, timing=timing, pause=pause, duration_s=100)
     with starved(KINDS["both"], 10.0, 24, share=0.3):
         assert wrong_answers(scenario) == []
+
+
+def test_coordinators_that_are_held_up_again_and_again_name_a_dead_host_in_time():
+    stalls = [fault("coord_stall", "c0", "c1", "c2", at_s=s, for_s=2) for s in range(10, 66, 4)]
+    scenario = scene(fault("host_crash", "h3", at_s=6), *stalls, timing=TIMING, duration_s=66)
+    run = Run(scenario, play(scenario).observer.history)
+    assert [each.verdict.hosts for each in run.judgements] == [("h3",)]
+
+
+def test_so_they_do_if_the_agents_are_held_up_too_and_have_no_count():
+    scenario = scene(fault("host_crash", "h3", at_s=20), timing=TIMING, duration_s=80)
+    with starved(KINDS["both"], 1.5, seed=1):
+        run = Run(scenario, play(scenario).observer.history)
+    assert run.judgements[-1].verdict.hosts == ("h3",)  # the run ends 60 s after the fault
 
 
 def test_agents_that_wake_as_ranks_give_up_do_not_take_their_hosts_to_have_paused():

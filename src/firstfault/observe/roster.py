@@ -1,7 +1,9 @@
 """Who is heard, and what their heartbeats say.
 
 Silence is counted only while this coordinator is itself running and hearing someone, and only as
-far as it has read what hosts sent. It becomes evidence when a majority of coordinators agree on it.
+far as it has read what hosts sent. A short gap in its hearing counts after all for a host that was
+unheard before it, and stays so after. Silence becomes evidence when a majority of coordinators
+agree on it.
 """
 
 from collections.abc import Container, Iterable, Iterator
@@ -57,6 +59,8 @@ class Roster:
         self._name = name
         self._heard_at_s: dict[str, float] = {}  # longest silent first
         self._heard_any_at_s = now_s
+        self._gaps: list[tuple[float, float]] = []  # short, and not counted yet: end, and length
+        self._long_gone_at_s = -inf  # hosts last heard by then were missing before the last gap
         self._queued_until_s = -inf  # what it had heard by then may be from before its last pause
         self._back_at_s: dict[str, float] = {}  # when each host's latest silence ended
         self._away_until_s: dict[str, float] = {}  # the same, if the silence was the host's own
@@ -87,13 +91,8 @@ class Roster:
         heard_at_s, previous = self._heard_at_s, self.beats.get(host)
         if previous is None and len(self.beats) >= MAX_HOSTS:
             raise ValueError(f"more than {MAX_HOSTS} hosts have sent heartbeats")
-        if (deaf_s := now_s - self._heard_any_at_s) > self.patience_s:
-            self.listening_since_s = now_s
-            self._queued_until_s = now_s + self.fresh_s / 2 if self.beats else -inf
-            for other in heard_at_s:
-                heard_at_s[other] = min(now_s, heard_at_s[other] + deaf_s)
-            if deaf_s >= SHORTEST_OUTAGE_S:  # they may all have lost power
-                self._outages = {other: (at_s, now_s) for other, at_s in heard_at_s.items()}
+        if self.is_deaf(now_s):
+            self._end_a_gap(now_s - self._heard_any_at_s, now_s)
         self._heard_any_at_s = now_s
         last_s = heard_at_s.pop(host, now_s)
         if now_s - last_s > self.patience_s:
@@ -152,6 +151,19 @@ class Roster:
             self.checkpoint, self.checkpoint_folder = found, beat.checkpoint_folder
         return previous
 
+    def _end_a_gap(self, deaf_s: float, now_s: float) -> None:
+        heard_at_s, self.listening_since_s = self._heard_at_s, now_s
+        self._queued_until_s = now_s + self.fresh_s / 2 if self.beats else -inf
+        for host in heard_at_s:
+            heard_at_s[host] = min(now_s, heard_at_s[host] + deaf_s)
+        self._gaps = [(end_s + deaf_s, for_s) for end_s, for_s in self._gaps]
+        if deaf_s >= SHORTEST_OUTAGE_S:  # they may all have lost power
+            self._outages = {host: (at_s, now_s) for host, at_s in heard_at_s.items()}
+            self._long_gone_at_s = -inf
+        else:
+            self._gaps.append((now_s, deaf_s))
+            self._long_gone_at_s = now_s - self.patience_s - RECONNECT_S
+
     def _reconnecting_s(self, from_s: float, to_s: float) -> float:
         """How much of that time agents may have needed to find this coordinator again."""
         since_s = self.listening_since_s
@@ -175,9 +187,13 @@ class Roster:
             self._heard_at_s.setdefault(host, now_s)
 
     def has_heard_enough(self, hosts: Iterable[str], now_s: float) -> bool:
-        """A coordinator that has just started or woken does not know which spares are ready."""
+        """A coordinator that has just started or woken does not know which spares are ready.
+
+        After a short gap, it waits for no host that had been missing well before it.
+        """
         listened_s = now_s - self.listening_since_s - BEAT_SLACK * self.timing.heartbeat_s
-        return listened_s >= RECONNECT_S or (listened_s >= 0 and all(map(self._is_anew, hosts)))
+        due = (host for host in hosts if self._heard_at_s.get(host, inf) > self._long_gone_at_s)
+        return listened_s >= RECONNECT_S or (listened_s >= 0 and all(map(self._is_anew, due)))
 
     def _is_anew(self, host: str) -> bool:
         """Whether its latest heartbeat was sent after this coordinator's last pause."""
@@ -256,7 +272,16 @@ class Roster:
 
     def unheard_s(self, now_s: float) -> dict[str, float]:
         """As evidence. A coordinator that hears nobody may itself be the one that is cut off."""
-        return {} if self.is_deaf(now_s) else self.overdue_s(now_s)
+        if self.is_deaf(now_s):
+            return {}
+        self._count_gaps(min(now_s, self.read_to_s) - self.patience_s - RECONNECT_S)
+        return self.overdue_s(now_s)
+
+    def _count_gaps(self, ended_by_s: float) -> None:
+        while self._gaps and self._gaps[0][0] < ended_by_s:
+            end_s, for_s = self._gaps.pop(0)
+            for host in self.overdue_s(end_s):
+                self._heard_at_s[host] -= for_s
 
     def is_deaf(self, now_s: float) -> bool:
         return now_s - self._heard_any_at_s > self.patience_s

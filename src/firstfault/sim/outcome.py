@@ -12,6 +12,7 @@ from firstfault.attribution.verdict import to_json
 from firstfault.job.hostlist import natural
 from firstfault.sim import history as seen
 from firstfault.sim.checker import state, stops, verdicts, violations
+from firstfault.sim.checker.deadline import late_verdicts
 from firstfault.sim.checker.numbers import wrong_steps
 from firstfault.sim.checker.run import Judgement, Run, Step, count
 from firstfault.sim.lost_time import Lag
@@ -128,10 +129,12 @@ def conclude(scenario: Scenario, history: seen.History) -> Outcome:
     lag = Lag(run)
     ends = history.of(seen.Finished)
     fired = sorted(run.faults.values(), key=lambda hit: hit.at_s)
+    mode = ends[0].mode if ends else "processes"
+    late = late_verdicts(run) if mode == "processes" else ()
     return Outcome(
         name=scenario.name,
         seed=scenario.seed,
-        mode=ends[0].mode if ends else "processes",
+        mode=mode,
         rank_processes=sum(end.rank_processes for end in ends),
         packing=next((end.packing for end in ends if end.packing), ""),
         faults=[FaultSeen(hit.fault.id, list(hit.targets), _round(hit.at_s)) for hit in fired],
@@ -148,7 +151,7 @@ def conclude(scenario: Scenario, history: seen.History) -> Outcome:
             bool(run.steps) and not any(state.states_match_recomputation(run)),
             sorted((host for host, why in run.state.aside.items() if not why.returns), key=natural),
         ),
-        violations=violations(run),
+        violations=[*violations(run), *(f"deadline: {text}" for text in late)],
     )
 
 
