@@ -140,20 +140,32 @@ def test_each_batch_in_a_flat_sum_is_applied_once_across_a_checkpoint(job, hosts
     assert [note["uses"] for note in done.notes] == [[1] * 6 * hosts] * hosts, done.output
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is cleared before it is known")
-def test_a_flat_sum_that_is_cleared_between_loops_stays_so_after_a_checkpoint_there(job):
+UNHEARD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no call shows that")
+
+
+@pytest.mark.parametrize(
+    ("line", "total"),
+    [
+        ("flat.zero_()", 2),
+        ("phase or flat.zero_()", 4),
+        pytest.param("flat *= 0", 2, marks=UNHEARD),
+    ],
+)
+def test_a_flat_sum_that_is_cleared_between_loops_stays_so_after_a_checkpoint_there(
+    job, line, total
+):
     script = """
         flat = torch.zeros(1)
         job.track(model, optimizer)
         for phase in job.phases(range(int(sys.argv[1]))):
-            flat.zero_()
+            exec(sys.argv[2])
             for step in job.steps(2 * phase + 2, manual=True):
                 with step:
                     step.reduce(buffers=[flat.add_(1)])
         note(total=flat.item())
     """
-    job(script, 1, hosts=1)
-    assert job(script, 2, hosts=1).notes[0]["total"] == 2
+    job(script, 1, line, hosts=1)
+    assert job(script, 2, line, hosts=1).notes[0]["total"] == total
 
 
 def test_a_restart_without_the_checkpoints_writer_is_checked_too(job):

@@ -266,22 +266,62 @@ def test_a_later_change_of_a_large_weight_through_data_is_not_sent_to_a_joiner(s
     assert at_top.tree()["Linear"]["weight"].equal(before)
 
 
-BY_HAND = pytest.param(
-    lambda weights, limit: weights[0].grad.clamp_(-limit, limit),
-    marks=pytest.mark.xfail(strict=True, reason="until an optimizer steps, the loop may yet skip"),
-    id="by hand",
-)
-
-
-@pytest.mark.parametrize("clip", [torch.nn.utils.clip_grad_norm_, BY_HAND])
-def test_the_first_update_in_place_of_a_nan_is_clipped(clip):
-    offer = Offer([weight := torch.zeros(1)], [], None, b"", {})
+def withholding(weight, on_left_out=int):
+    offer = Offer([weight], [], None, b"", {})
     plain, clean = (Average(offer, [], {0: weight + each}, []) for each in (math.nan, 9))
-    (withheld := Withheld(plain)).show(clean, int)
+    (withheld := Withheld(plain)).show(clean, on_left_out)
+    return withheld
+
+
+def by_hand(weights, limit):
+    weights[0].grad.data.clamp_(-limit, limit)
+
+
+def in_order(weights, limit):
+    torch.nn.utils.clip_grad_norm_(weights, 4 * limit)
+    weights[0].grad /= 4
+
+
+def by_a_branch(weights, limit):
+    if (norm := weights[0].grad.norm().item()) > limit:
+        weights[0].grad.mul_(limit / norm)
+
+
+BY_A_BRANCH = pytest.param(
+    by_a_branch, marks=pytest.mark.xfail(strict=True, reason="NaN takes none")
+)
+CLIPS = torch.nn.utils.clip_grad_norm_, torch.nn.utils.clip_grad_value_, by_hand, in_order
+
+
+@pytest.mark.parametrize("clip", [*CLIPS, BY_A_BRANCH])
+def test_the_first_update_in_place_of_a_nan_is_clipped(clip):
+    withheld, other = withholding(weight := torch.zeros(1)), torch.ones(1).mul_(2)
     clip([weight], 1.0)
     torch.optim.SGD([weight], 1.0).step()
     withheld.end()
-    assert weight.item() == pytest.approx(-1)
+    assert (weight.item(), other) == (pytest.approx(-1), 2)
+
+
+def test_a_nan_shows_nothing_of_a_limit_behind_a_branch():
+    class Trace(torch.overrides.TorchFunctionMode, list):
+        def __torch_function__(self, function, _, arguments=(), options=None):
+            self.append(repr((function.__name__, arguments, options)))
+            return function(*arguments, **options or {})
+
+    (weight := torch.zeros(1)).grad, traces = torch.full([1], math.nan), []
+    for limit in (1.0, 100.0):
+        with Trace() as trace:
+            by_a_branch([weight], limit)
+        traces.append(list(trace))
+    assert traces[0] == traces[1] != []
+
+
+def test_an_optimizer_with_no_gradients_does_not_step_on_the_nan_in_a_flat_buffer():
+    left_out = []
+    withheld = withholding(torch.zeros(1), lambda: left_out.append(True))
+    torch.optim.SGD([torch.zeros(1)], 1.0).step()
+    withheld.end()
+    assert (withheld.was_stepped_on, left_out) == (False, [])
 
 
 def test_a_rewind_keeps_what_the_script_set_on_the_module_before_the_step():
@@ -340,10 +380,7 @@ def test_a_model_that_has_yet_to_grow_hides_no_later_object():
     assert counts.grown == 1
 
 
-TWICE = pytest.param(2, marks=pytest.mark.xfail(strict=True, reason="a sum would look the same"))
-
-
-@pytest.mark.parametrize("skips", [1, TWICE])
+@pytest.mark.parametrize("skips", [1, 2])
 def test_the_flat_gradient_of_an_update_that_was_skipped_is_not_added_to_the_next(skips):
     ours, theirs = (State([torch.optim.SGD([torch.zeros(1)])], []) for _ in range(2))
     flat, new = torch.zeros(1), torch.zeros(1)

@@ -11,11 +11,16 @@ shown the NaN, clips that, and gets the other replicas' mean only as it steps.
 **Fix.** In that one step the calls of `clip_grad_norm_` are noted, and made again on the mean that
 takes the NaN's place. They are noted in the two helpers that it calls, so any name for it works.
 
-**Still open.** Other changes, such as clipping by value or by hand, are missed in that update.
-Replaying every operation would repeat its side effects, and would miss a branch on the norm. Giving
+Clamps, products and divisions in place by plain numbers are overheard too, and made again in their
+order. That covers `clip_grad_value_`, a clamp by hand, and a division by a count of tokens.
+
+**Still open.** That replay was the attempt at clipping by hand, and it fails for a factor that the
+script works out from the gradient: 9 is applied in place of 1. No replay can mend it. Behind
+`if norm > limit`, a NaN leaves the very same calls for a limit of 1 and of 100, as
+`test_a_nan_shows_nothing_of_a_limit_behind_a_branch` asserts. Giving
 the others' mean at once would make a loop that skips bad batches differ from DDP, with no fault at
 all. Up to the optimizer's step both loops do the same. The batch itself is skipped, since no twin
 can compute it.
 
-**Test.** `test_the_first_update_in_place_of_a_nan_is_clipped`, whose case by hand is an expected
+**Test.** `test_the_first_update_in_place_of_a_nan_is_clipped`, whose case with a branch is an expected
 failure.

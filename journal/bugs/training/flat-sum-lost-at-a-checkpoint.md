@@ -20,10 +20,8 @@ stepped on that mean.
 
 **Cost.** A buffer that is not zero between steps makes each checkpoint larger by its size.
 
-**Still open.** The lines between two loops may clear the buffer before a new process knows it. From
-a checkpoint at that loop's end, the sum then comes back, where the old code lost it whether it was
-cleared or not. Both scripts show the process zeros. It takes a way to name the buffers in `track`.
+**It caused a bug.** A sum that the lines between two loops had cleared
+[came back](a-cleared-flat-sum-came-back.md).
 
 **Test.** `test_a_checkpoint_has_what_flat_gradients_carry_into_the_next_step`, and six real jobs in
-`test_each_batch_in_a_flat_sum_is_applied_once_across_a_checkpoint`. The open part is
-`test_a_flat_sum_that_is_cleared_between_loops_stays_so_after_a_checkpoint_there`.
+`test_each_batch_in_a_flat_sum_is_applied_once_across_a_checkpoint`.

@@ -10,9 +10,7 @@ update before a checkpoint. The resumed job applied that gradient.
 
 **Fix.** It is not, if the two steps before it were applied and left the buffer uncleared.
 
-**Still open.** This is a guess, since such a loop cannot run the attempt again. It is wrong for two
-skips within three steps, and for a sum that follows two updates in a row and is cleared at its top.
-It takes a way to name the buffers in `track`.
+That is a guess, which was wrong for two skips within three steps.
+[The script's own clearing](a-cleared-flat-sum-came-back.md) now counts too.
 
-**Test.** `test_the_flat_gradient_of_an_update_that_was_skipped_is_not_added_to_the_next`, whose
-case of two skips is an expected failure.
+**Test.** `test_the_flat_gradient_of_an_update_that_was_skipped_is_not_added_to_the_next`.

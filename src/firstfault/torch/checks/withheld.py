@@ -3,11 +3,13 @@
 A loop that skips such steps must see what DDP would give it, and one that does not must never
 apply that. Nothing says which kind a loop is. So it is shown DDP's mean, and if that is still not
 finite when an optimizer is about to step, the mean of the other replicas takes its place.
-That is clipped as `clip_grad_norm_` clipped the other. From then on the loop is known not to skip,
-and is given that mean at once.
+That is clipped and scaled as the other was. From then on the loop is known not to skip, and is
+given that mean at once.
 """
 
+import math
 from collections.abc import Callable, Iterable
+from functools import partial
 from importlib import import_module
 from typing import Any
 
@@ -15,16 +17,24 @@ import torch
 from torch.nn.utils import clip_grad
 
 from firstfault.torch import skeleton
+from firstfault.torch.state.calls import overhear
+from firstfault.torch.state.setup import parameters_of
 from firstfault.torch.transport.averaging import Average
+
+_BY_NUMBERS = (
+    *("clamp_", "clip_", "_foreach_clamp_min_", "_foreach_clamp_max_"),
+    *("mul_", "div_", "__imul__", "__itruediv__", "_foreach_mul_", "_foreach_div_"),
+)
 
 
 class _Clips:
-    """Notes the calls of `clip_grad_norm_`, by whatever name the script has it, until `end`."""
+    """Until `end`, notes `clip_grad_norm_` by any name, and clamps and factors that are numbers."""
 
     def __init__(self) -> None:
         self._measure, self._clip = clip_grad._get_total_norm, clip_grad._clip_grads_with_norm_
         self._kind = 2.0
-        self._calls: list[tuple[list[torch.Tensor], float, float]] = []
+        self._calls: list[tuple[torch.Tensor | None, Callable[[], object]]] = []
+        self._overhearing = overhear(_BY_NUMBERS, self._on_change)
         clip_grad._get_total_norm, clip_grad._clip_grads_with_norm_ = self._on_norm, self._on_clip
 
     def _on_norm(self, gradients: Any, kind: float = 2.0, *rest: Any) -> Any:
@@ -32,16 +42,28 @@ class _Clips:
         return self._measure(gradients, kind, *rest)
 
     def _on_clip(self, parameters: list[torch.Tensor], limit: float, *rest: Any) -> None:
-        self._calls.append((parameters, limit, self._kind))
+        self._calls.append((None, partial(self._clip_again, parameters, limit, self._kind)))
         self._clip(parameters, limit, *rest)
 
-    def repeat(self) -> None:
+    def _clip_again(self, parameters: list[torch.Tensor], limit: float, kind: float) -> None:
+        gradients = [each.grad for each in parameters if each.grad is not None]
+        self._clip(parameters, limit, self._measure(gradients, kind))
+
+    def _on_change(self, part: torch.Tensor, rest: Any, again: Callable[[], object]) -> None:
+        if all(x is None or (isinstance(x, int | float) and not math.isnan(x)) for x in rest):
+            self._calls.append((part, again))
+
+    def repeat(self, gradients: Iterable[torch.Tensor]) -> None:
+        """What has been done to those. Nothing later needs noting."""
+        self._overhearing.close()
         calls, self._calls = self._calls, []
-        for parameters, limit, kind in calls:
-            gradients = [each.grad for each in parameters if each.grad is not None]
-            self._clip(parameters, limit, self._measure(gradients, kind))
+        ours = {g.untyped_storage() for g in map(skeleton.local, gradients) if skeleton.is_dense(g)}
+        for part, again in calls:
+            if part is None or part.untyped_storage() in ours:
+                again()
 
     def end(self) -> None:
+        self._overhearing.close()
         clip_grad._get_total_norm, clip_grad._clip_grads_with_norm_ = self._measure, self._clip
 
 
@@ -73,7 +95,9 @@ class Withheld:
         self._clips.end()
         self._replace()
 
-    def _before_step(self, *_: object) -> None:
+    def _before_step(self, optimizer: torch.optim.Optimizer, *_: object) -> None:
+        if _has_been_skipped(optimizer):
+            return
         self.was_stepped_on |= (is_replaced := self._replace())
         if is_replaced or self._is_finite:
             self._on_left_out()
@@ -91,8 +115,14 @@ class Withheld:
             if (of := next(copies, None)) is not None:
                 wanted[at] = means.pop(of)
         self._clean._replace(gradients=wanted).put_back()
-        self._clips.repeat()
+        self._clips.repeat(each.grad for each in parameters)
         return True
+
+
+def _has_been_skipped(optimizer: torch.optim.Optimizer) -> bool:
+    """By `zero_grad()`, which clears no buffer of `reduce()`. Others' optimizers may read those."""
+    is_plain = type(optimizer).__module__.startswith("torch.optim.")
+    return is_plain and all(each.grad is None for each in parameters_of(optimizer))
 
 
 def _is_copy(weight: torch.Tensor, master: torch.Tensor) -> bool:

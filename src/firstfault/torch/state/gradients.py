@@ -5,7 +5,8 @@ that outlasts the passes is put back in place. One that must read as None again,
 something else may know, is *shelved*: if later passes write there, it is the gradient once more.
 
 A new process learns where the buffers of `reduce()` are only once its passes have written to them.
-What they should have held is *owed* until then, and that attempt is run again.
+What they should have held is *owed* until then, and that attempt is run again. Whatever the script
+has zeroed meanwhile is not owed.
 """
 
 import sys
@@ -16,6 +17,7 @@ import torch
 
 from firstfault.torch import skeleton
 from firstfault.torch.state import memory
+from firstfault.torch.state.calls import Cleared
 from firstfault.torch.transport.buckets import summed_as
 
 
@@ -30,6 +32,7 @@ class Gradients:
         self._carriers: dict[tuple[object, ...], torch.Tensor] = {}
         self._marked_flat: dict[tuple[object, ...], torch.Tensor] = {}  # of those, unless zero
         self._owed: list[torch.Tensor | None] = []  # to carriers that it has yet to be given
+        self._cleared: Cleared | None = None  # since then, unless only zeros are owed
         self.began_without_flat = False  # the latest attempt
         self.is_mid_sum = False  # no optimizer has stepped on the latest mean
         self._updates_in_a_row = 0
@@ -47,20 +50,23 @@ class Gradients:
             key = skeleton.identity(part)
             self._carriers[key] = carrier = known[key] if key in known else part.detach()
             carrier.grad = part
+        if self._cleared:
+            self._cleared.end()
         if self._carriers and self._owed:
             self._take_owed()
         return list(self._carriers.values())
 
     def _take_owed(self) -> None:
-        owed, self._owed = self._owed, []
+        owed, cleared, self._owed, self._cleared = self._owed, self._cleared, [], None
         marked = (each.grad for at, each in enumerate(self._parameters()) if at in self.marked)
         loaded = set(map(_storage, filter(skeleton.is_dense, map(skeleton.local, marked))))
         for (key, carrier), value in zip(self._carriers.items(), owed, strict=False):
-            if value is not None and value.shape == carrier.shape:
-                self._marked_flat[key], self.began_without_flat = value.to(carrier), True
+            if cleared and value is not None and value.shape == carrier.shape:
+                at_top = cleared.rest_of(value.to(carrier), carrier, at_top=True)
+                self._marked_flat[key], self.began_without_flat = at_top, True
                 is_lacking = self.is_mid_sum and _storage(carrier) not in loaded
                 if is_lacking and value.isfinite().all():  # for a loop that cannot repeat
-                    carrier.grad.add_(self._marked_flat[key])
+                    carrier.grad.add_(cleared.rest_of(at_top, carrier, at_top=False))
 
     def note_averaged(self, parameters: set[torch.Tensor], has_optimizers: bool) -> None:
         self.unapplied, self.is_mid_sum = parameters, False
@@ -82,6 +88,8 @@ class Gradients:
         self.marked = {index: each.clone() for index, each in carried.items()}
         self._marked_flat = {key: each.clone() for key, each in self._flat_now().items()}
         self.began_without_flat = False
+        if self._cleared:
+            self._cleared.tops += 1
         for each in self._parameters():
             if each.grad is not None:
                 each.grad.firstfault_was_applied = each not in self.unapplied
@@ -150,8 +158,14 @@ class Gradients:
         return list(map(self._flat_now().get, self._carriers))
 
     def load_flat(self, values: Sequence[torch.Tensor | None], is_mid_sum: bool) -> None:
-        self._owed = [] if self._carriers else list(values)
-        self.is_mid_sum, self._averaged = is_mid_sum, 0
+        self._owed, self.is_mid_sum = [] if self._carriers else list(values), is_mid_sum
+        if self._cleared:
+            self._cleared.end()
+        self._cleared = Cleared() if any(each is not None for each in self._owed) else None
+        self._fill_carriers(values)
+
+    def _fill_carriers(self, values: Sequence[torch.Tensor | None]) -> None:
+        self._averaged = 0
         for carrier, value in zip(self._carriers.values(), values, strict=False):
             if value is None:
                 carrier.grad.zero_()
@@ -159,7 +173,7 @@ class Gradients:
                 carrier.grad.copy_(value)
 
     def rewind(self) -> None:
-        self.load_flat(self.flat(), self.is_mid_sum)
+        self._fill_carriers(self.flat())
         self.load(self.marked, self.marked_zeroed)
 
     @contextmanager

@@ -429,6 +429,7 @@ class State:
         snapshot.read_tensors(file, tensors := manifest.allocate(self.reusable()))
         tree = Snapshot(manifest, tensors).tree(like=self.tree())
         setup, carried = tree.pop(_SETUP), tree[_CARRIED] or tree.get(_ZEROED) or _LEFT_OVER in tree
+        carried = carried or any(each is not None for each in tree.get(_FLAT, ()))
         self.inventory.check_built_alike(tree.pop(_AS_BUILT, {}))
         unsaved = tree.pop(_UNSAVED, {})
         self.inventory.load(unsaved, unsaved, tree.pop(_GROWING, ()))

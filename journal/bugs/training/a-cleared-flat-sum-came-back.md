@@ -1,0 +1,31 @@
+# A flat sum that the script had cleared came back after a resume
+
+**Found by** the developers, as limits of the fixes of [torch-m7](flat-sum-lost-at-a-checkpoint.md)
+and [torch-p7](skipped-flat-gradient-added-on-resume.md).
+
+**How it showed.** A loop ended within a sum in `reduce(buffers=...)`, and the next phase began with
+`flat.zero_()`. After a resume there, the sum was 4 in place of 2. And a loop that cannot repeat an
+attempt added a skipped gradient to its next, if it had skipped two updates before the checkpoint.
+
+**Cause.** A new process learns which tensors the buffers are only in its first `reduce()`. By then
+the script has cleared them or not, and both leave zeros.
+
+**The wrong guess** was that only a new argument of `track` could tell the two apart. The contents
+are the same, but the calls are not.
+
+**Fix.** From a load that owes such a sum until the first `reduce()`, the process notes which memory
+`zero_`, `fill_` and `_foreach_zero_` are called on. Those parts are not owed. The checkpoint is read
+again at its own loop, so the lines that only lead there clear nothing.
+
+**Options.** A tensor's version moves for an addition too. Searching the heap for a tensor of the
+buffer's shape would write into another if the buffer is made late. Neither was built.
+
+**Still open.** A buffer that is cleared in another way, as by `*= 0` or in compiled code, or that is
+made anew, is as before. So is a line between two loops that reads the sum, which finds zeros. The
+guess of torch-p7 stays for those, and still loses a sum that begins after two updates in a row.
+
+**Cost.** Such a checkpoint is read twice.
+
+**Tests.** `test_a_flat_sum_that_is_cleared_between_loops_stays_so_after_a_checkpoint_there`, whose
+case of `*= 0` is an expected failure, and
+`test_the_flat_gradient_of_an_update_that_was_skipped_is_not_added_to_the_next[2]`.
