@@ -1,10 +1,11 @@
 """A checkpoint folder on a real disk: what each run starts from, who may write, and what is kept."""
 
 import errno
+import pkgutil
 import shutil
 import tracemalloc
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
@@ -359,6 +360,45 @@ def test_a_replaced_rank_that_wakes_in_a_steps_folder_replaces_and_revives_nothi
     assert job.ranks[0].read_late(job.view, Checkpoint(0, 20), 7) == b"the replacement's"
     job.prune(Checkpoint(0, 20), keep=2)
     assert kept(tmp_path) == ["lineage-0/step-20"]
+
+
+@pytest.mark.parametrize("paused_at", ["tempfile.NamedTemporaryFile", "os.link", "os.replace"])
+@pytest.mark.parametrize("meanwhile", ["prune", "restart", "rerun", "odd save"])
+def test_a_second_save_that_wakes_late_harms_no_checkpoint(
+    tmp_path, monkeypatch, paused_at, meanwhile
+):
+    job, later, files = Lineage(tmp_path, 1).save(10), [], ExitStack()
+
+    def go_on():
+        if meanwhile == "prune":
+            job.save(20).prune(Checkpoint(0, 20), keep=1)
+        elif meanwhile == "odd save":
+            job.save(10, 20)
+        else:
+            view = restart(1, restore=Checkpoint(0, 10)) if meanwhile == "restart" else {}
+            other = Lineage(tmp_path, 1 if view else 2, **view).save(20)
+            later.append(other.ranks[0].open(other.view, other.origin, files))
+
+    def pause(*arguments, **options):
+        monkeypatch.undo(), go_on()
+        return pkgutil.resolve_name(paused_at)(*arguments, **options)
+
+    class Paused(Disk):
+        def replace(self, path, write):
+            monkeypatch.setattr(paused_at, pause)
+            super().replace(path, write)
+
+    second = Folder(Paused(tmp_path), TWO_STAGES, 0)
+    with files, suppress(*[FileNotFoundError] * (meanwhile == "prune")):
+        second.save(job.view, 1, 0, 10, lambda file: file.write(b"mended"), replaces=True)
+        assert all(file.read() == b"1 10" for file in later)
+    if meanwhile == "prune":
+        job.prune(Checkpoint(0, 20), keep=2)
+        assert kept(tmp_path) == ["lineage-0/step-20"]
+    else:
+        Disk(tmp_path).put("lineage-0/step-10/shard-0", b"the odd writer wakes last")
+        assert Disk(tmp_path).get("lineage-0/step-10/shard-0") == b"mended"
+    assert Lineage(tmp_path, 3).read() == (b"2 20" if meanwhile == "rerun" else b"1 20")
 
 
 def test_a_rank_that_wakes_cannot_void_a_lineage_that_its_peers_have_trained(tmp_path):
