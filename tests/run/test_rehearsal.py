@@ -1,6 +1,9 @@
 """`firstfault run --rehearse` finds out in a few steps whether a script survives faults."""
 
 import os
+import subprocess
+import sys
+from pathlib import Path
 
 import pytest
 from click.testing import CliRunner
@@ -157,10 +160,75 @@ def test_a_rehearsal_that_ends_late_destroys_no_file_of_another_run(tmp_path):
     assert [each.read_text() for each in displaced.rglob("model.pt")] == ["of a real run"]
 
 
+@pytest.fixture
+def rehearsed(tmp_path, monkeypatch):
+    """Runs lines as a rank that began long ago, and returns the files that are then left."""
+    (scratch := tmp_path / "logs/rehearsal").mkdir(parents=True)
+    (work := tmp_path / "work").mkdir(), monkeypatch.chdir(work)
+    Originals(scratch).begin(), os.utime(scratch / "began", (9, 9))
+    top = (
+        "import os, pathlib, shutil, subprocess, sys; from firstfault.rank.originals import *\n"
+        f"sys.addaudithook(Originals(pathlib.Path({str(scratch)!r})).on_event)\n"
+    )
+
+    def run_lines(lines, then=int):
+        subprocess.run([sys.executable, "-Bc", top + lines], check=True)
+        then(), Originals(scratch).put_back()
+        return {str(f.relative_to(work)): f.read_text() for f in work.rglob("*") if f.is_file()}
+
+    return run_lines
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        "open('model', 'w').write('1'); open('model', 'w').write('2')",
+        "open('draft', 'w').write('1'); os.replace('draft', 'model')",
+    ],
+)
+def test_a_file_that_another_run_wrote_after_the_rehearsal_began_is_put_back(rehearsed, lines):
+    Path("model").write_text("real")
+    assert rehearsed(lines) == {"model": "real"}
+
+
+def test_the_rehearsals_own_files_are_not_brought_back(rehearsed):
+    lines = """
+open('new', 'w').write('1'); open('new', 'w').write('2')
+os.mkdir('a'); open('a/f', 'w').write('1'); os.rename('a', 'b'); open('b/f', 'w').write('2')
+os.system('echo 1 > native'); os.system('cat native'); os.remove('native')
+"""
+    assert rehearsed(lines) == {"new": "2", "b/f": "2"}
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        "os.system('echo rehearsed>out/model')",
+        "subprocess.run(['cp', 'model', pathlib.Path('out')])",
+        "subprocess.run(['dd', 'if=/dev/null', 'of=model', 'status=none'], cwd='out')",
+        "subprocess.run('rm \"out/model\" # it\\'s ' + 'x' * 300, shell=True)",
+    ],
+)
+def test_a_file_that_a_command_names_is_put_back(rehearsed, lines):
+    Path("out").mkdir(), Path("model").write_text("other")
+    Path("out/model").write_text("real"), os.utime("out/model", (1, 1))
+    assert rehearsed(lines) == {"model": "other", "out/model": "real"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a child's write looks the same")
+def test_a_rehearsal_that_ends_late_leaves_a_newer_file_in_its_place(rehearsed):
+    Path("model").write_text("old"), os.utime("model", (1, 1))
+    left = rehearsed("open('model', 'w')", then=lambda: Path("model").write_text("newer"))
+    assert left == {"model": "newer"}
+
+
+UNNAMED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no word of it is the name")
+
+
 @pytest.mark.job
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Python announces no such write")
-def test_a_rehearsal_puts_back_what_another_program_has_replaced(run, tmp_path):
+@pytest.mark.parametrize("name", ["export", pytest.param("ex$(echo port)", marks=UNNAMED)])
+def test_a_rehearsal_puts_back_what_another_program_has_replaced(run, tmp_path, name):
     (tmp_path / "export").write_text("real")
-    path = script(tmp_path, 'import os; os.system("echo rehearsed > export")')
+    path = script(tmp_path, f'import os; os.system("echo rehearsed > {name}")')
     run("--elastic", "--rehearse", "--local-hosts=2", path, cwd=tmp_path).wait()
     assert (tmp_path / "export").read_text() == "real"

@@ -1,16 +1,21 @@
 """Keeps a copy of each file that a rehearsed script is about to replace, for `run` to put back."""
 
 import filecmp
+import hashlib
 import os
+import re
 import shutil
 import stat
 import threading
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from functools import wraps
 from pathlib import Path
 from typing import Any
 
 MAX_EDITED_BYTES = 256 << 20  # in all: NumPy maps a data set for writing, unless it is told not to
+_WRITES = "open", "replace"
+_WORDS = r"[^\s'\"<>|;&()=]+", r"'([^']*)'", r'"([^"]*)"', r".+"
 _thread = threading.local()
 
 
@@ -20,7 +25,7 @@ class Originals:
         self._kept, self._moved = scratch / "originals", scratch / "moved"
 
     def begin(self) -> None:
-        """In each process, as Python starts. Files from after the first are the rehearsal's own."""
+        """In each process, as Python starts. A later file than the first may be its own."""
         self._moved.mkdir(exist_ok=True)
         with suppress(FileExistsError):
             self._began.touch(exist_ok=False)
@@ -36,9 +41,15 @@ class Originals:
             self._keep("open", arguments[0])
         elif event == "os.rename":
             self._keep(event, *arguments[0::2])
-            self._keep("os.remove", *arguments[1::2])
+            self._keep("replace", *arguments[1::2])
         elif event == "os.remove":
             self._keep(event, *arguments)
+        elif event in ("os.system", "subprocess.Popen"):
+            command, folder = (
+                (arguments, None) if event == "os.system" else (arguments[1][1:], arguments[2])
+            )
+            for path in _named_in(command, os.fsdecode(folder or "")):
+                self._keep("command", path, is_edit=True)
 
     def keep_before(self, module: Any, name: str, argument: int) -> None:
         """For a function that opens its file natively, of which Python announces nothing."""
@@ -69,12 +80,16 @@ class Originals:
         _thread.is_copying = True
         try:
             given = Path(f"/proc/self/fd/{folder}" if folder >= 0 else "", os.fsdecode(name))
-            path = given.resolve() if event == "open" else given.parent.resolve() / given.name
+            follows = event in ("open", "command")
+            path = given.resolve() if follows else given.parent.resolve() / given.name
             if not any(map(path.is_relative_to, (str(self._logs), "/dev", "/proc", "/sys"))):
                 for each in _files_in(path) if event == "os.rename" else [path]:
                     with suppress(OSError if is_edit else FileNotFoundError, NotADirectoryError):
                         if not is_edit or self._has_room_for(each):
-                            self._copy(each, is_moving=event == "os.rename")
+                            self._copy(each, event)
+                if event in _WRITES and not (is_edit and path.is_dir()):  # as by O_TMPFILE
+                    with suppress(FileNotFoundError):  # a child may outlive the rehearsal
+                        self._mark_of(path).touch()
         finally:
             del _thread.is_copying
 
@@ -90,11 +105,20 @@ class Originals:
     def _is_older(self, path: Path) -> bool:
         return path.lstat().st_mtime_ns < self._began.stat().st_mtime_ns
 
-    def _copy(self, path: Path, is_moving: bool) -> None:
+    def _mark_of(self, path: Path) -> Path:
+        """It says that the rehearsal has written that file, or has moved a folder there."""
+        return self._moved / hashlib.sha256(bytes(path)).hexdigest()
+
+    def _is_real(self, path: Path, event: str) -> bool:
+        """A new file that is only deleted or moved is likelier a draft by native code."""
+        marks = map(self._mark_of, (path, *path.parents))
+        return self._is_older(path) or (event in _WRITES and not any(map(Path.exists, marks)))
+
+    def _copy(self, path: Path, event: str) -> None:
         found, kept = path.lstat(), self._kept.joinpath(*path.parts[1:])
         moved = self._moved / f"{found.st_dev}-{found.st_ino}"  # it is kept under its first name
         is_a_file = stat.S_ISREG(found.st_mode) or stat.S_ISLNK(found.st_mode)
-        if not (self._is_older(path) and is_a_file) or moved.exists():
+        if not (is_a_file and self._is_real(path, event)) or moved.exists():
             return
         if not os.path.lexists(kept):
             kept.parent.mkdir(parents=True, exist_ok=True)
@@ -103,8 +127,17 @@ class Originals:
             with suppress(FileExistsError):  # another rank was quicker, and may be writing by now
                 os.link(draft, kept, follow_symlinks=False)
             draft.unlink()
-        if is_moving:
+        if event == "os.rename":
             moved.touch()
+
+
+def _named_in(command: Sequence[Any], folder: str) -> Iterator[str]:
+    """The files among its words, and their namesakes in the folders among those."""
+    words = {w for each in command for way in _WORDS for w in re.findall(way, os.fsdecode(each))}
+    paths = [os.path.join(folder, os.path.expanduser(each)) for each in words if "\0" not in each]
+    files, folders = list(filter(os.path.isfile, paths)), filter(os.path.isdir, paths)
+    within = [os.path.join(each, os.path.basename(file)) for each in folders for file in files]
+    return filter(os.path.isfile, files + within)
 
 
 def _put_back(kept: Path, path: Path, aside: Path) -> None:
