@@ -2,6 +2,7 @@
 
 import copy
 import json
+import sys
 
 import pytest
 
@@ -74,7 +75,7 @@ def test_a_plain_total_stands_though_its_number_might_have_been_added_up():
     (totals := Totals()).first(THIRD, 20, 50, is_rerun=False)
     assert (totals.later(Course(step=60), totals.between_loops(60) + 10), totals.doubt) == (70, "")
     assert (totals.later(Course(step=60), 70, ("cool-down", 70)), totals.doubt) == (70, "")
-    totals.note_caller((lambda: 70).__code__)
+    totals.note_caller((lambda: (70, sys._getframe()))()[1])
     assert (totals.later(Course(step=60), 70), totals.doubt) == (70, "")
     assert Totals().first(Course(step=15, total=30, earlier_total=10), 20, 15, is_rerun=True) == 20
 
@@ -100,16 +101,43 @@ def test_a_total_from_the_last_steps_number_stands_and_so_does_one_that_the_item
 @pytest.mark.parametrize(
     "caller",
     [
-        lambda: 20,
+        lambda: (sys._getframe(), 20),
         pytest.param(
-            lambda: None, marks=pytest.mark.xfail(strict=True, reason="`done + 10` asks the same")
+            lambda: [sys._getframe()],
+            marks=pytest.mark.xfail(strict=True, reason="`done + 10` asks the same"),
         ),
     ],
 )
 def test_a_phase_of_twice_the_length_is_not_cut_short_in_silence(caller):
     (totals := Totals()).first(Course(step=15, total=20, earlier_total=10), 10, 15, is_rerun=False)
-    totals.note_caller(caller.__code__)
+    totals.note_caller(caller()[0])
     assert totals.later(Course(step=20), 10 + 20) == 40
+
+
+@pytest.mark.parametrize("wrapper", ["if True:{}", "def main():{}\nmain()"])
+@pytest.mark.parametrize(
+    ("line", "wanted"),
+    [
+        ("total += n", 40),
+        ("total += n; print(f'{total}')", 40),
+        ("total += n if n < 15 else 70 - total", 70),
+        ("total += n; total = total if n < 15 else 70", 70),
+        ("total = 10 + (n if n > 15 else 0)", 30),
+    ],
+)
+def test_a_variable_that_is_only_added_to_needs_no_guess(wrapper, line, wanted):
+    totals, taken = Totals(), []
+
+    class Job:
+        def steps(self, total):
+            totals.note_caller(sys._getframe(1))
+            second = Course(step=15, total=20, earlier_total=10)
+            take = totals.later if taken else lambda _, n: totals.first(second, n, 15, False)
+            taken.append(take(Course(step=20), total))
+
+    body = f"\n total = 0\n for n in lengths:\n  {line}\n  job.steps(total)"
+    exec(wrapper.format(body), {"job": Job(), "lengths": [10, 20]})
+    assert (taken, totals.doubt) == ([20, wanted], "")
 
 
 def test_a_step_that_the_script_tracks_has_the_digest_of_its_copy():

@@ -229,6 +229,20 @@ def test_a_restart_that_leaves_out_its_only_loop_exports_what_was_trained(job, t
     assert job(text, when, hosts=1).status == 0 and (tmp_path / "export").read_text() == "1"
 
 
+def test_a_dated_write_before_that_loop_sends_no_restart_back(job):
+    text = """
+        job.track(model, optimizer, counts)
+        counts.whole += 1
+        job.write(f"settings-{os.getpid()}", print)
+        for step in job.steps(2):
+            with step:
+                train(step)
+        await_checkpoint(2), die_once()
+    """
+    done = job(text, hosts=1)
+    assert (done.status, [note["step"] for note in done.notes]) == (0, [0, 1])
+
+
 def test_the_checkpoint_before_a_loops_end_is_kept_until_the_script_ends(job, tmp_path):
     text = """
         job._passage._checkpoints._keep = 1

@@ -162,6 +162,19 @@ def test_an_untracked_scheduler_beside_a_tracked_one_is_refused(job):
     assert_refused(job(text, hosts=1), "scheduler of SGD is not tracked")
 
 
+def test_the_other_schedulers_of_a_dict_of_choices_are_not(job):
+    text = """
+        choices = {rate: torch.optim.lr_scheduler.ExponentialLR(optimizer, rate) for rate in (0.5, 1)}
+        job.track(model, optimizer, choices[0.5])
+        for step in job.steps(2):
+            with step:
+                train(step)
+        note(rate=optimizer.param_groups[0]["lr"])
+    """
+    done = job(text, hosts=1)
+    assert done.status == 0 and done.notes[-1]["rate"] == 0.0025
+
+
 @pytest.mark.parametrize("is_inner", [False, True])
 def test_an_untracked_head_is_refused_unless_an_inner_loop_steps_it(job, is_inner):
     text = f"""
@@ -216,6 +229,7 @@ def test_a_sampler_that_divides_only_a_validation_set_is_not_refused(job):
 
 
 WINDOWS = """
+    from itertools import chain
     sizes = eval(sys.argv[1]) + [8] * 20
     documents = job.stream((torch.arange(sum(sizes)) + 0.3 * job.replica).sin().split(sizes))
 
@@ -229,6 +243,12 @@ WINDOWS = """
     def halves():
         for document in documents:
             yield from document.view(2, -1).tolist()
+
+    def firsts():
+        for document in documents:
+            for part in document.view(-1, 8).tolist():
+                yield part
+                break
 
     def counted(noise=0):
         odd, unseen = [], torch.Generator()
@@ -265,9 +285,21 @@ def test_a_generator_that_keeps_what_it_never_gives_trains_on_each_item_once(job
     assert (done.status, [note["is_right"] for note in done.notes]) == (0, [True] * 8)
 
 
-@pytest.mark.xfail(strict=True, reason="no variable of its own shows what it has begun to keep")
-def test_a_generator_that_splits_only_a_later_item_is_refused(job):
+@pytest.mark.parametrize("hosts", [1, 2])
+def test_a_generator_that_splits_only_a_later_item_is_refused(job, hosts):
     packed = "(part for each in documents for part in each.view(-1, 8).tolist())"
+    done = job(WINDOWS, "[8, 8, 8, 16]", packed, hosts=hosts, flags=["--no-sit-out"])
+    assert_refused(done, "keeps items between steps")
+
+
+def test_one_that_leaves_the_rest_of_a_later_item_unused_is_not(job):
+    done = job(WINDOWS, "[8, 8, 8, 16]", "firsts()", hosts=1)
+    assert (done.status, [note["is_right"] for note in done.notes]) == (0, [True] * 8)
+
+
+@pytest.mark.xfail(strict=True, reason="no generator reads the stream")
+def test_a_chain_that_splits_only_a_later_item_is_refused(job):
+    packed = "chain.from_iterable(map(lambda each: each.view(-1, 8).tolist(), documents))"
     assert job(WINDOWS, "[8, 8, 8, 16]", packed, hosts=1).status == 1
 
 

@@ -145,22 +145,27 @@ ADDED_UP = """
                 train(step)
     note(ended=True)
 """
+ADDED_UNSEEN = ADDED_UP.replace("total += len(name)", "total = sum([total, len(name)])")
 
 
 def test_a_replacement_takes_its_twins_total_where_its_own_was_added_up(job):
-    done = job(ADDED_UP)
+    done = job(ADDED_UNSEEN)
     assert (done.status, len(done.told("Plan"))) == (0, 1)
     assert [note["step"] for note in done.notes if "ended" in note] == [16, 16]
 
 
 def test_with_no_twin_a_total_that_nothing_explains_is_refused_before_its_first_update(job):
-    done = job(ADDED_UP, hosts=1)
+    done = job(ADDED_UNSEEN, hosts=1)
     assert (done.status, done.notes[-1]["step"]) == (1, 6)
     assert "skipped phases add to" in done.output
 
 
 @pytest.mark.xfail(strict=True, reason="a plain total makes the same calls")
 def test_with_no_twin_such_a_total_is_trained_to(job):
+    assert job(ADDED_UNSEEN, hosts=1).notes[-1]["step"] == 16
+
+
+def test_a_total_whose_variable_is_only_added_to_is_trained_to(job):
     assert job(ADDED_UP, hosts=1).notes[-1]["step"] == 16
 
 

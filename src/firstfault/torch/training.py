@@ -163,12 +163,12 @@ class Training:
 
     def steps(self, total: int, manual: bool = False) -> Steps:
         """Attempts, until `total` steps are applied or the loop is stopped."""
-        self._passage.totals.note_caller(sys._getframe(1).f_code)
+        self._passage.totals.note_caller(sys._getframe(1))
         return Steps(partial(self._passage.steps, _whole(total), manual))
 
     def begin(self, total: int) -> Step | None:
         """The next attempt of a manual loop, or None once that has ended."""
-        self._passage.totals.note_caller(sys._getframe(1).f_code)
+        self._passage.totals.note_caller(sys._getframe(1))
         return self._passage.begin(_whole(total))
 
     def reduce(self, step: Step, buffers: Iterable[torch.Tensor] = ()) -> bool:

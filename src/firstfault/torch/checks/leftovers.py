@@ -3,10 +3,13 @@
 When a replica runs its own batch a second time, such a reader holds another amount than after the
 first run, and has given other samples. Twins do that anyway, in each loop's first step and in each
 patrol. A *second run* is asked for where they would not, or not in time: as a loop of a job with
-one replica begins, and when a reader that came to the stream with empty hands no longer does.
+one replica begins, and when a reader that came to the stream with empty hands no longer does,
+or first stops within one more of its own loops, as in a `yield from`.
 """
 
+import math
 from collections.abc import Sequence
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -22,6 +25,7 @@ APART = 1e-3  # two gradients of the same samples, in 32 bits
 ROUGHLY_APART = 0.25  # in fewer, or on a GPU
 
 _Variable = tuple[int, int, str]  # by its stream, its reader's depth and its name
+_A_LOOP: _Variable = 0, 0, ""  # stands for what has no name
 
 
 class _Run(NamedTuple):
@@ -42,6 +46,8 @@ class Leftovers:
         self._cleared: set[_Variable] = set()  # a second run has found nothing wrong with them
         self._is_repeatable = False  # two runs have given one gradient
         self._first_taken = 0  # items, by the first attempt that had a reader
+        self._generators: list[object] | None = None  # among that attempt's readers
+        self._fewest_loops = math.inf  # that an attempt has left open in those
         self._last: _Run | None = None
 
     @property
@@ -68,7 +74,8 @@ class Leftovers:
         is_exact = all(each.is_cpu and each.element_size() >= 4 for each in gradients)
         differs = distance(last.gradient, found) > (APART if is_exact else ROUGHLY_APART)
         filled = last.filled | run.filled
-        has_stocked_up = not self._has_run_twice and min(last.taken, taken) < self._first_taken
+        is_suspect = not self._has_run_twice or _A_LOOP in filled
+        has_stocked_up = is_suspect and min(last.taken, taken) < self._first_taken
         if differs and (last.held != held or has_stocked_up or (filled and self._is_repeatable)):
             raise RefusalError(
                 "the same items of a stream gave another gradient when they were read again, and "
@@ -86,5 +93,10 @@ class Leftovers:
             for depth, reader in enumerate(stream.in_hand)
             for name, size in reader.items()
         }
+        if self._generators is None:
+            self._generators = readers.generators_of([*chain(*self._readers.values())])
+        loops = readers.open_loops(self._generators)
+        self._fewest_loops = min(self._fewest_loops, loops)
+        sizes[_A_LOOP] = loops > self._fewest_loops
         self._empty.update(each for each, size in sizes.items() if not size)
         return {each for each in self._empty - self._cleared if sizes.get(each)}

@@ -63,6 +63,7 @@ class Course(Struct):
     samplers: tuple[tuple[int, ...], ...] = ()  # the keys of those that it has read
     # Hashes of the paths that the lines leading to it have written. None is unknown.
     writes: tuple[int, ...] | None = ()
+    write_sites: tuple[int, ...] = ()  # and of those lines
     save_at: int = 0  # its first step is saved, so that no resume runs the lines before it again
     first_passes_s: float = 0.0  # the longest that this rank's have taken in a loop's first attempt
     check_until: int = 0  # twins compare digests in each step before this one
@@ -129,7 +130,7 @@ class Course(Struct):
             self.shared_last = {}  # they might end this loop too
         self.loop += not is_again
         self.phase, self.item, self.total = position.phase, position.item, position.total
-        self.name, self.items = position.name, position.items
+        self.name, self.items, self.write_sites = position.name, position.items, position.sites
         self.writes, self.ending, self.check_until = position.writes, None, self.step + FIRST_CHECKS
 
     def is_check_due(self, checkpoint_steps: int) -> bool:
@@ -160,6 +161,7 @@ class Position(Struct, frozen=True):
     opening_changes: bool = False
     name: int | None = None
     items: int = 0
+    sites: tuple[int, ...] = ()
 
 
 def name_of(item: object) -> int:

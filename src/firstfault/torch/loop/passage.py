@@ -24,7 +24,7 @@ from firstfault.torch.checkpoints.saving import Checkpoints
 from firstfault.torch.checks import guards, own_state
 from firstfault.torch.checks.differences import OTHER_SHARD_S
 from firstfault.torch.checks.updates import Updates
-from firstfault.torch.loop import exits
+from firstfault.torch.loop import callers, exits
 from firstfault.torch.loop.commit import CommitPoint
 from firstfault.torch.loop.course import Position, name_of
 from firstfault.torch.loop.interlude import Interlude, start_up_s
@@ -90,6 +90,7 @@ class Passage:
         self._latest: Position | None = None  # loop that the script has asked for
         self._writes: list[int] = []  # before any loop or phase, and as this phase opened
         self._first_writes = 0
+        self._write_sites: set[int] = set()  # on the way to its first loop
         self._exits, self._no_loop = exits.Exits(), guards.NoLoop(start_up_s(runtime))
         self._refusal: RefusalError | None = None  # it stands, even if the script has caught it
         self._is_astray = False  # the script's lines do not follow from the job's state
@@ -217,6 +218,10 @@ class Passage:
         course = self._point.course
         may_have_left_it_out = self.start and course.ending and not self._has_phases
         is_lone = may_have_left_it_out and not (course.phase or self._latest) and self._at_phase
+        if self.start:
+            self._write_sites.add(site := callers.call_site())
+            if site in course.write_sites and not self.start.is_rerun:
+                return self.is_in_step  # this line comes before the loop
         if is_lone and course.opening_changes and self._at_phase != self._digest():
             if not (self.start and self.start.is_rerun):
                 self._go_back()
@@ -337,6 +342,7 @@ class Passage:
                 changes,
                 name_of(self._item),
                 self._items,
+                tuple(self._write_sites),
             )
             self._no_loop.end()
             if start and not (self._runtime.driver.restores or start.is_again(self._phase)):

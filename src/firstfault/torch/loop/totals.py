@@ -1,9 +1,9 @@
 """The total that a new process's loop is to have, where its script works out another.
 
 A script that adds up its totals, as by `total += 20`, falls short by those of the phases that it
-has skipped. A later total may be added up too, or be a plain one. It is taken for whichever the
-script is seen to name: the total, the steps left to it, or what it adds. Failing that, only a twin
-can tell.
+has skipped. A later total may be added up too, or be a plain one. The first is certain if both
+come from a variable that is only ever added to. Otherwise it is taken for whichever the script is
+seen to name: the total, the steps left to it, or what it adds. Failing that, only a twin can tell.
 
 A rerun must tell `job.steps(job.step + 20)` from a script that asks for more steps on purpose.
 Both give a higher total than the checkpoint holds. Only the first adds its loop's old length to
@@ -18,9 +18,10 @@ from contextlib import suppress
 from itertools import islice
 from numbers import Real
 from operator import index
-from types import CodeType
+from types import CodeType, FrameType
 from typing import Any
 
+from firstfault.torch.loop import callers
 from firstfault.torch.loop.course import Course
 from firstfault.torch.refusal import RefusalError
 
@@ -112,14 +113,17 @@ class Totals:
         self._asked = self._added = 0  # the latest total that was added up, and its last part
         self._unexplained: tuple[int, int] | None = None  # the script's total, and the job's
         self._constants: tuple[object, ...] = ()
+        self._sum: tuple[CodeType, object] | None = None  # the latest caller, and its running total
+        self._adder: CodeType | None = None  # the caller whose running total fell short
         self.doubt = ""  # about the latest total
 
     @property
     def are_inferred(self) -> bool:
         return bool(self._skipped or self._unexplained)
 
-    def note_caller(self, code: CodeType) -> None:
-        self._constants = code.co_consts
+    def note_caller(self, frame: FrameType) -> None:
+        self._constants = frame.f_code.co_consts
+        self._sum = frame.f_code, callers.running_total(frame)
 
     def between_loops(self, step: int) -> int:
         """For `job.step`."""
@@ -133,6 +137,7 @@ class Totals:
             raise RefusalError(_falls_short(total, course.total))
         if is_added_up and not is_rerun:
             self._skipped, self._asked, self._added = course.total - total, total, total
+            self._adder = self._sum[0] if self._sum and self._sum[1] == total else None
         elif is_added_up or (has_skipped and not is_rerun):
             self._unexplained = total, course.total
         if not is_rerun:
@@ -149,7 +154,7 @@ class Totals:
         if is_counted or not self._skipped:
             return total
         added = total - self._asked
-        if total > course.step:
+        if total > course.step and self._sum != (self._adder, total):
             constants = {each for each in self._constants if type(each) is int}
             given, plain = set(_numbers_in(item)), {total, total - course.step}
             sources = given & {total, added}, given | {self._added}, constants

@@ -10,6 +10,7 @@ from collections import deque
 from collections.abc import Iterator, Mapping, Sequence
 from itertools import cycle, islice
 from types import CellType, FrameType, FunctionType, GeneratorType
+from typing import Any
 
 import numpy
 import torch
@@ -17,6 +18,7 @@ from torch.utils.data import DataLoader
 
 MAX_WRAPPERS = 6
 _WRAPPERS = GeneratorType, map, zip, filter, enumerate, islice
+_OVER_SEQUENCES = tuple(type(iter(each)) for each in ([0], (0,), range(1)))
 
 
 def read_by_generators(objects: Sequence[object]) -> list[object]:
@@ -65,6 +67,24 @@ def sizes_in(keeper: object) -> dict[str, int]:
         elif isinstance(value, list | tuple | deque | dict | str | bytes):
             found[name] = len(value)
     return found
+
+
+def generators_of(keepers: Sequence[object]) -> list[object]:
+    """Nothing leads from a frame to its generator, so this searches the heap."""
+    frames = [each for each in keepers if type(each) is FrameType]
+    codes = {each.f_code for each in frames}
+    found = (each for each in gc.get_objects() if type(each) is GeneratorType) if frames else ()
+    return [each for each in found if each.gi_code in codes and each.gi_frame in frames]
+
+
+def open_loops(generators: Sequence[object]) -> int:
+    """How many of their loops over sequences have items left, with those that they wrap."""
+    loops: dict[int, Any] = {}
+    for _ in range(MAX_WRAPPERS):
+        held = gc.get_referents(*generators)
+        loops |= {id(each): each for each in held if type(each) in _OVER_SEQUENCES}
+        generators = [each for each in held if type(each) in _WRAPPERS]
+    return sum(bool(each.__length_hint__()) for each in loops.values())
 
 
 def _values(keeper: object) -> Mapping[str, object]:

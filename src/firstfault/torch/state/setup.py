@@ -90,7 +90,7 @@ class Setup:
             type(each.optimizer).__name__
             for each, _ in (*self._schedulers.values(), *self._namesakes)
             if isinstance(each, LRScheduler) and not isinstance(each, ReduceLROnPlateau)
-            if id(each) not in parts
+            if id(each) not in parts and not _was_not_chosen(each, parts)
         ]
 
     def whole(self) -> dict[str, Any]:
@@ -197,6 +197,18 @@ def _with_parts(objects: Iterable[object], depth: int = MAX_DEPTH) -> Iterator[o
             else:
                 parts = getattr(each, "__dict__", {}).values()
             yield from _with_parts(parts, depth - 1)
+
+
+def _was_not_chosen(scheduler: LRScheduler, tracked: set[int]) -> bool:
+    """It is in a dict of nothing but its optimizer's schedulers, of which one is tracked."""
+    return any(
+        all(
+            isinstance(v, LRScheduler) and v.optimizer is scheduler.optimizer for v in each.values()
+        )
+        and not tracked.isdisjoint(map(id, each.values()))
+        for each in gc.get_referrers(scheduler)
+        if type(each) is dict
+    )
 
 
 def parameters_of(optimizer: Optimizer) -> Iterator[torch.Tensor]:
