@@ -391,3 +391,15 @@ def test_the_flat_gradient_of_an_update_that_was_skipped_is_not_added_to_the_nex
     through_a_file(ours, theirs)
     attempts(theirs, lambda: theirs.carriers([new.fill_(1)]), dropped=0)
     assert new == 1
+
+
+@pytest.mark.parametrize("is_applied", [False, True])
+def test_a_gradient_that_one_batch_left_alone_goes_once_its_twins_has(is_applied):
+    (module, state), (twin, theirs) = pairs = holding(None), holding(None)
+    for each, its in pairs:
+        each(torch.ones(2)).square().sum().backward()
+        its.unapplied = set() if is_applied else set(its.parameters())
+        attempts(its, int, dropped=0)
+    twin.zero_grad(), theirs.unapplied.clear(), theirs.mark()
+    from_a_twin(theirs, state)
+    assert module.bias.grad is None

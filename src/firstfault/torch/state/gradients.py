@@ -98,16 +98,19 @@ class Gradients:
     def note_passes(self) -> None:
         shelved, self._shelved = self._shelved, {}
         unset = {each: old for each, old in shelved.items() if each.grad is None}
-        is_captured = len(unset) == len(shelved) and any(old.any() for old in unset.values())
+        is_captured = len(unset) == len(shelved) and any(map(_is_written, unset.values()))
         for each, old in unset.items():
-            if is_captured or old.any():
+            if is_captured or _is_written(old):
                 each.grad = old
                 old.firstfault_was_applied = old.firstfault_is_fixed = True
-        gradients = [each.grad for each in self._parameters() if each.grad is not None]
-        for each in gradients:
-            if getattr(each, "firstfault_version", None) == each._version:
+        for index, parameter in enumerate(self._parameters()):
+            if (each := parameter.grad) is None:
+                continue
+            was_applied = getattr(each, "firstfault_was_applied", False)
+            is_unnamed = getattr(each, "firstfault_version", None) == each._version
+            if is_unnamed and (was_applied or not _is_still(each, self.marked.get(index))):
                 each.firstfault_is_fixed = True  # if the passes wrote to it, they did so by address
-        self._are_kept |= any(getattr(g, "firstfault_was_applied", False) for g in gradients)
+            self._are_kept |= was_applied
 
     def carried(self) -> tuple[dict[int, torch.Tensor], list[int] | None]:
         """With the places of the zeros. An optimizer steps on those, and not on None."""
@@ -207,6 +210,8 @@ class Gradients:
                 parameter.grad = wanted
             elif wanted is None:
                 parameter.grad.zero_()
+                if not (zeroed is None or index in zeros or self._has_a_name(parameter)):
+                    self._shelved[parameter], parameter.grad = parameter.grad, None
             else:
                 parameter.grad.copy_(wanted)
         self.unapplied = {parameters[index] for index in gradients}
@@ -226,13 +231,12 @@ class Gradients:
                 self._shelved[parameter] = old.detach().zero_()
 
     def _is_the_scripts(self, parameter: torch.Tensor) -> bool:
-        """Whether it is a view, has another name, or has outlasted passes that never named it."""
-        gradient = parameter.grad
-        return not gradient.is_sparse and (
-            gradient._base is not None
-            or hasattr(gradient, "firstfault_is_fixed")
-            or self._held.get(parameter) == id(gradient)
-        )
+        """Whether it has another name, or has outlasted passes that never named it."""
+        is_fixed = hasattr(parameter.grad, "firstfault_is_fixed")
+        return not parameter.grad.is_sparse and (is_fixed or self._has_a_name(parameter))
+
+    def _has_a_name(self, parameter: torch.Tensor) -> bool:
+        return parameter.grad._base is not None or self._held.get(parameter) == id(parameter.grad)
 
     def _held_by_the_script(self) -> dict[torch.Tensor, int]:
         """Between steps: those that something else than their parameters refers to."""
@@ -242,6 +246,15 @@ class Gradients:
         (plain := torch.zeros(1, device="cpu")).grad = torch.zeros(1, device="cpu")
         held = (p for p in found if sys.getrefcount(p.grad) > sys.getrefcount(plain.grad))
         return {each: id(each.grad) for each in held}
+
+
+def _is_written(zeros: torch.Tensor) -> bool:
+    return bool(skeleton.local(zeros).any())
+
+
+def _is_still(gradient: torch.Tensor, marked: torch.Tensor | None) -> bool:
+    part = skeleton.local(gradient)
+    return marked is not None and skeleton.is_dense(part) and part.equal(skeleton.local(marked))
 
 
 def _storage(tensor: torch.Tensor) -> int:
