@@ -2,7 +2,9 @@
 
 import pytest
 
-from tests.virtual.scenes import fault
+from firstfault.sim.physical.physics import Physics
+from tests.virtual.scenes import fault, scene
+from tests.virtual.test_innocents import answers
 from tests.virtual.test_stall_clock import play
 
 
@@ -25,6 +27,19 @@ def test_restarts_in_turn_do_not_put_off_the_naming(kind, elastic):
     outcome = play(stop, *in_turn(25.0), duration_s=110, elastic=elastic, spares=2)
     assert named_at_s(outcome, "h3") <= 5 + 60
     assert all(plan.at_s >= 5 + 49 for plan in outcome.plans)
+
+
+@pytest.mark.parametrize("kind", ["coord_crash", "coord_stall"])
+def test_a_silence_that_was_not_all_counted_does_not_make_its_waiter_a_suspect(kind, monkeypatch):
+    monkeypatch.setattr(Physics, "kernel_runs", lambda *_: True)  # only its processes are frozen
+    scenario = scene(
+        fault("host_freeze", "h2", at_s=2.2),
+        fault(kind, "all", at_s=5.0, for_s=5.0),
+        job={"tp": 1, "pp": 2, "dp": 2, "ranks_per_host": 1},
+        timing={"collective_timeout_s": 10.0},
+        duration_s=20,
+    )
+    assert answers(scenario) == [("attributed", "h2")]
 
 
 def test_a_dead_host_that_another_faults_plan_replaced_is_named_by_new_coordinators():

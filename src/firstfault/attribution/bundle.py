@@ -48,6 +48,7 @@ class Silence(Struct, frozen=True, order=True, array_like=True):
     # If it was never heard: since its replica sat out for its silence, by two wall clocks.
     out_s: float = 0.0
     has_answered: bool = False  # a probe, since its last heartbeat
+    has_a_gap: bool = False  # this coordinator has heard nobody for a while since, and counted none
 
 
 HANG, MISMATCH = "hang", "mismatch"  # the signature of every one

@@ -152,6 +152,8 @@ def _may_be_at_fault(case: Case, node: Node, is_uncorroborated: bool) -> bool:
         return False
     if is_uncorroborated and not (facts.heals(waiter.rank) and waiter.view >= facts.view.regroup):
         return True  # no view has shown that it is alive
+    if any(silence.never_heard or silence.has_a_gap for silence in owing):
+        return False  # the silence is older than its count, and may be older than the wait
     # It was stuck already while the others could be seen.
     seen_s = waiter.still_s - max(silence.unheard_s or inf for silence in owing)
     is_inside = facts.topology.replica(node.blockers[0]) == facts.topology.replica(waiter.rank)

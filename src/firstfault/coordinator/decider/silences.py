@@ -73,6 +73,7 @@ class Silences:
                 never_heard=each.host not in self._roster.beats,
                 out_s=0.0 if each.host in self._roster.beats else self._dates.out_s(each.host, now),
                 has_answered=each.host in self._has_answered,
+                has_a_gap=self._roster.heard_at_s(each.host) <= self._roster.listening_since_s,
             )
             for each in silences
         )
