@@ -7,14 +7,18 @@ from pathlib import Path
 def replace_file(path: Path, data: bytes, sync: bool = False, mode: int = 0o600) -> None:
     """With `sync`, the new content also survives a loss of power."""
     draft = path.with_name(f"{path.name}.new")
-    with open(draft, "wb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
+    write_file(draft, data, sync, mode)
+    draft.replace(path)
+    if sync:
+        sync_folder(path.parent)
+
+
+def write_file(path: Path, data: bytes, sync: bool, mode: int = 0o600) -> None:
+    with open(path, "wb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
         file.write(data)
         if sync:
             file.flush()
             os.fsync(file.fileno())
-    draft.replace(path)
-    if sync:
-        sync_folder(path.parent)
 
 
 def sync_folder(folder: Path) -> None:

@@ -65,7 +65,7 @@ def test_an_effect_that_fails_is_not_taken_for_a_connections_trouble(tmp_path, m
 def test_a_memory_that_cannot_be_replaced_is_not_left_for_a_successor(tmp_path, monkeypatch):
     kept = spool.Spool(tmp_path)
     kept.remember(Memory(slot=1), sync=True)
-    monkeypatch.setattr(spool, "replace_file", no_room)
+    monkeypatch.setattr(spool, "write_file", no_room)
     kept.remember(Memory(slot=2), sync=True)
     assert kept.memory() is None
     kept.close()

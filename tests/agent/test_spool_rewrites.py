@@ -22,7 +22,7 @@ def behind(tmp_path, monkeypatch):
     spool = Spool(tmp_path)
     with monkeypatch.context() as full:
         full.setattr(LogFile, "append", refuse)
-        full.setattr(spool_module, "replace_file", refuse)
+        full.setattr(spool_module, "write_file", refuse)
         spool.add(batch(1))
         spool.remember(Memory(slot=5), sync=False)
     return spool
@@ -48,6 +48,32 @@ def test_it_overwrites_nothing_of_an_agent_that_took_the_emptied_folder(tmp_path
     successor.close()
     found = Spool(tmp_path)
     assert (list(found.waiting.values()), found.memory().slot) == ([batch(2)], 9)
+
+
+@pytest.mark.parametrize("rewrites", ["memory", "log"])
+@pytest.mark.parametrize("removed", ["*", "lock"])
+def test_nor_if_it_was_paused_just_after_it_had_checked_its_lock(
+    tmp_path, behind, rewrites, removed
+):
+    if rewrites == "log":
+        behind.remember(Memory(slot=5), sync=False)
+    successors = []
+
+    def check_and_pause():
+        del behind._keep_lock
+        behind._keep_lock()
+        for path in tmp_path.glob(removed):
+            path.unlink()
+        successors.append(Spool(tmp_path))
+        successors[0].add(batch(2))
+        successors[0].remember(Memory(slot=9), sync=True)
+
+    behind._keep_lock = check_and_pause
+    behind.catch_up()
+    for each in (behind, *successors):
+        each.close()
+    found = Spool(tmp_path)
+    assert (list(found.waiting.values()), found.memory()) == ([batch(2)], Memory(slot=9))
 
 
 def test_it_takes_an_emptied_folder_back_if_nobody_else_has(tmp_path, behind):

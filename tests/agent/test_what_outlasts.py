@@ -16,7 +16,7 @@ from tests.agent.driver import Driver, orders
 from tests.agent.test_host import cluster_in
 
 
-@pytest.mark.parametrize("between", [0, 13])
+@pytest.mark.parametrize("between", [0, 13, 94])
 def test_a_gauge_whose_label_repeats_its_value_shows_a_second_fault_after_another(between):
     gauge = 'DCGM_FI_DEV_XID_ERRORS{{gpu="2",Hostname="s0",err_code="{0}"}} {0}'.format
     driver = Driver(host="s0")
@@ -36,7 +36,7 @@ def test_what_a_full_disk_refused_is_written_once_it_has_room(tmp_path, monkeypa
     spool, marks = Spool(tmp_path), Bookmarks("boot", 1.0, {"kern.log": Cursor(7, 99)})
     with monkeypatch.context() as full:
         full.setattr(LogFile, "append", refuse)
-        full.setattr(spool_module, "replace_file", refuse)
+        full.setattr(spool_module, "write_file", refuse)
         spool.add(marks)
         spool.remember(Memory(slot=5), sync=False)
         spool.catch_up()

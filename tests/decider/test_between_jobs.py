@@ -19,6 +19,28 @@ def test_a_stop_ends_a_job_that_is_held_and_can_reach_no_vote():
     assert (site.state.ended, list(site.state.aside)) == ("stopped", ["h2"])
 
 
+@pytest.mark.parametrize("stop_is_first", [False, True])
+@pytest.mark.parametrize(
+    ("ranks", "ended"),
+    [({}, "stopped"), ({"moving": True}, None), ({"between_steps": True}, None)],
+    ids=["hang", "train on", "have left their loop"],
+)
+def test_a_stop_ends_a_held_job_whose_rank_hangs_on_a_dead_gpu(ranks, ended, stop_is_first):
+    site = Site.training(spares=0)
+    site.stop()
+    site.start(min_replicas=3, timing=replace(site.job.timing, collective_timeout_s=600))
+    site.load(0, 1, 2)
+    site._duty = lambda *each: replace(
+        Site._duty(site, *each), step=40, **{"moving": False} | ranks
+    )
+    if stop_is_first:
+        site.ask(records.StopJob())
+    site.post("h2", by_agent=True)
+    site.wait(3)
+    site.ask(records.StopJob())
+    assert (site.state.ended or None, site.state.checkpoint.step) == (ended, 40)
+
+
 def test_a_host_of_a_job_that_has_ended_can_be_removed():
     site = Site.training()
     site.stop()

@@ -85,6 +85,22 @@ def test_evicting_the_last_holder_waits_for_a_replica_that_is_about_to_rejoin():
     assert plans(site) == [("partial", (0, 1)), ("partial", (2,))]
 
 
+def test_and_for_one_that_no_quorum_could_admit_until_that_wait_was_over():
+    site = Site.training(spares=6)
+    site.break_gpu("h0", "h2")
+    site.operator("evict", "h5")
+    site._decider.proposal = lambda *_, **__: None
+    site.load(0, 1)
+    site.wait(20)
+    del site._decider.proposal
+    while site.state.view.healing:
+        site.wait(0.1)
+    site._loaded -= {(0, 1), (1, 1)}  # they copy the state
+    site.wait(1)
+    site.load(0, 1)
+    assert plans(site) == [("partial", (0, 1)), ("partial", (2,))]
+
+
 def test_evicting_the_last_holder_does_not_wait_for_ever():
     site = Site.training(spares=6)
     site.break_gpu("h0", "h2")
@@ -371,3 +387,31 @@ def test_coordinators_do_not_vouch_to_each_other_for_a_spare_that_all_miss():
     site.wait(roster.timing.settle_s - 0.1)
     roster.hear_peer("c1", Unheard({}, asks=("spare0",)), site._now().mono_s)
     assert roster.word_for_peers({}, site.state, site._now().mono_s).ready == {}
+
+
+def test_the_time_for_a_save_does_not_run_while_no_quorum_can_ask_for_it():
+    site = two_of_three_must_train()
+    site.steps[2] = 30
+    site._decider.proposal = lambda *_, **__: None
+    site.break_gpu("h0", "h2")
+    site.wait(site.job.timing.collective_timeout_s)
+    del site._decider.proposal
+    site.wait(3)
+    (plan,) = site.state.plans
+    assert (plan.restore and plan.restore.step) == 30
+
+
+def test_nor_while_a_pause_has_withdrawn_the_request():
+    site = two_of_three_must_train()
+    site.steps[2] = 30
+    site._beat = lambda host: replace(Site._beat(site, host), checkpoint=None)
+    site.post("h0")
+    site.post("h2")
+    site.wait(1)
+    assert site.state.view.rescuer == 2
+    site.operator("pause")
+    del site._beat
+    site.wait(site.job.timing.collective_timeout_s)
+    site.operator("resume")
+    (plan,) = site.state.plans
+    assert (plan.restore and plan.restore.step) == 30

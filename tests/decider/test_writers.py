@@ -113,3 +113,19 @@ def test_nobody_looks_in_the_folder_while_its_writers_are_heard():
     site.lose_agent("h3")
     site.wait(3)
     assert site.found == {}
+
+
+UNTOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody knows the folder")
+
+
+@pytest.mark.parametrize("is_told", [True, pytest.param(False, marks=UNTOLD)])
+def test_a_checkpoint_is_loaded_though_the_jobs_first_step_was_never_heard_of(is_told):
+    site = WithAFolder()
+    if not is_told:
+        site._beat = lambda host: replace(WithAFolder._beat(site, host), checkpoint_path=b"")
+    site.wait(4)
+    site.saved = Checkpoint(0, 5)
+    site.lose_agent("h0")
+    site.wait(3)
+    site.break_gpu("h1", "h3")
+    assert site.state.plans[-1].restore == site.saved

@@ -23,7 +23,7 @@ class Pool(Cluster):
         super().__init__(policy=Policy(swap="root", **shape.pop("policy", {})), **shape)
         self.outcome, self.now_s, self.orders = outcome, 0.0, []
         self.told, self.unheard, self.stuck = dict.fromkeys(self.state.known, ()), set(), set()
-        self.cut = set()
+        self.cut, self.without_orders = set(), set()
         self.take_over()
 
     def take_over(self, coordinators=1):
@@ -46,7 +46,8 @@ class Pool(Cluster):
         runs = host in self.state.places or host in self.stuck
         probes = tuple(map(self._probe, self.told)) if host == "h0" else ()
         duties = (Duty(0, 0, "training", 0, 5),) if runs else ()
-        return Heartbeat(1, 1, 1, 0, duties, True, probes=probes, tested=self.told[host])
+        slot = 1 if host in self.without_orders else self.state.slot
+        return Heartbeat(1, slot, 1, 0, duties, True, probes=probes, tested=self.told[host])
 
     def _probe(self, host):
         return Probe(host, "silent" if host in self.cut else "answered", 5.0)
@@ -147,3 +148,13 @@ def test_exchanges_that_fail_across_a_cut_convict_nobody(cut, expected):
         pool.run(0.25)
         assert pool.now_s < 60
     assert pool.state.hosts.diagnoses.latest["h3"].end.conclusions["h3"].outcome == expected
+
+
+def test_that_time_begins_only_once_its_agent_has_the_order_to_end_them():
+    pool = Pool(spares=1)
+    pool.stuck = pool.without_orders = {"h3"}
+    pool.fail(verdict("h3", trouble="stuck"))
+    pool.run(610, every_s=0.5)
+    pool.stuck.clear()
+    pool.run(20)
+    assert pool.state.aside == {}

@@ -12,6 +12,6 @@ process, and not with real agents.
 **Fix.** Before it replaces a file, the spool checks that the folder's lock is still its own. If the lock is gone it takes a new one, and
 if another agent has that, it writes nothing.
 
-**What is left.** A pause that falls between that check and the rename, if the folder is emptied and taken during that very pause.
+That left [a pause between the check and the rename](a-pause-before-the-spools-rename.md).
 
 **Test.** `tests/agent/test_spool_rewrites.py`. The two tests with an emptied folder failed before.

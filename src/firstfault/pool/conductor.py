@@ -32,6 +32,8 @@ MISSED_ITS_RELEASE = "its agent was away at its release, which may have covered 
 
 class Pooled(Recorded, Protocol):
     ledger: int
+    planned: int
+    halt_asked: int
     hosts: Hosts
 
     def runs_ranks(self, host: str) -> bool: ...
@@ -264,10 +266,16 @@ class Conductor:
                 return ""
             beat = self._roster.beats[host]
             if beat.duties and not self._state.runs_ranks(host):
-                return "its ranks could not be ended"
+                return "its ranks could not be ended" if self._was_told_to_end(host) else ""
             return "a port was still down" if beat.unplugged and aside.counts else ""
 
         return why
+
+    def _was_told_to_end(self, host: str) -> bool:
+        """With no quorum, an agent is heard and gets no orders."""
+        state = self._state
+        slot = state.halt_asked if host in state.view.halted else state.planned
+        return host in self._unfit_since_s or self._roster.beats[host].slot >= slot
 
     def _is_overdue(self, host: str, now_s: float) -> bool:
         return now_s - self._unfit_since_s.get(host, now_s) >= PATIENCE_S

@@ -14,6 +14,7 @@ from firstfault.observe.supply import Supply
 from firstfault.pool.standing import Kind
 from firstfault.records import Plan, Rescue
 from firstfault.recovery.planner import Planner
+from firstfault.recovery.replicas import BEFORE_A_STEP
 from firstfault.recovery.rescue import Rescues
 from firstfault.recovery.retries import Hold
 from firstfault.recovery.state import JobState
@@ -56,12 +57,13 @@ def waiting_hosts(state: JobState) -> list[str]:
 class WaitingEvictions:
     def __init__(self, state: JobState, roster: Roster) -> None:
         self._state, self._roster = state, roster
-        self._since_s = inf
+        self._since_s, self._is_renewed = inf, False
         self._rescues = Rescues(state, roster)
 
     def hosts(self) -> list[str]:
         hosts = waiting_hosts(self._state)
-        self._since_s = self._since_s if hosts else inf
+        if not hosts:
+            self._since_s, self._is_renewed = inf, False
         return hosts
 
     def plan(self, hosts: list[str], supply: Supply, now_s: float) -> Plan | Rescue | Hold | None:
@@ -69,6 +71,9 @@ class WaitingEvictions:
         plan = Planner(state, supply, {}).for_eviction(hosts, state.aside[hosts[0]].reason)
         timing = state.job.timing
         is_patient = now_s - self._since_s < timing.collective_timeout_s + timing.resync_s
+        if not (is_patient or self._is_renewed) and state.replicas.that_are(*BEFORE_A_STEP):
+            # Its admission may have awaited a quorum, so it gets that time again, once.
+            self._since_s, self._is_renewed, is_patient = now_s, True, True
         if is_patient and is_worth_a_wait(state, self._roster, plan, hosts, now_s):
             return Hold("other replicas have yet to get the state")
         held = [incident.verdict for incident in state.held()]

@@ -196,7 +196,8 @@ class Incidents:
         plan = _PAUSED if state.paused else agenda.plan
         if isinstance(plan, Plan):
             return records.Replan(plan)
-        if state.view.stopping and isinstance(agenda.plan, Hold) and self._bars_a_vote(agenda):
+        is_to_end = state.view.stopping and isinstance(agenda.plan, Hold)
+        if is_to_end and (self._bars_a_vote(agenda) or self._hangs_with_all_saved(agenda, now)):
             return records.End("stopped", agenda.supply.checkpoint)
         self.waiting_for, self.blocked = plan.reason, plan
         return None if state.paused else Planner(state, agenda.supply, agenda.due).suspects_needed()
@@ -213,6 +214,19 @@ class Incidents:
             return False
         first = state.held()[0]
         return first.slot < state.stop_asked or supply.wall_ns - first.wall_ns > LAST_SAVE_NS
+
+    def _hangs_with_all_saved(self, agenda: _Agenda, now: Now) -> bool:
+        """A rank may outlive its GPU. The last checkpoint is all that a stop would wait for."""
+        state, roster, saved = self._state, self._roster, agenda.supply.checkpoint
+        findings = (finding for each in agenda.due.values() for finding in each.findings)
+        if not (saved and saved.step >= roster.step and any(map(has_record, findings))):
+            return False
+        return not roster.is_moving(now.mono_s) and any(
+            duty.phase == "training" and state.view.trains(duty.replica) and not duty.between_steps
+            for host in state.places
+            if roster.is_heard(host, now.mono_s) and not roster.may_be_backlog(host, now.mono_s)
+            for duty in roster.beats[host].duties
+        )
 
     def _rescue(self, agenda: _Agenda, now: Now, *new: Verdict) -> records.Rescue | None:
         held = (each for each in self._state.held() if agenda.waits.get(each.number) != _EARLY)

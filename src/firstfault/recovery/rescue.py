@@ -49,6 +49,8 @@ class Rescues:
         if gain_s <= timing.settle_s:
             return None
         key = state.view.lineage, step
+        if state.view.rescuer is None:  # the request may have awaited a quorum, or been withdrawn
+            self._since_s.clear()
         self._since_s = {key: self._since_s.get(key, now_s)}
         is_worth_it = now_s - self._since_s[key] < min(gain_s, timing.collective_timeout_s)
         return records.Rescue(replica, step) if is_worth_it else None

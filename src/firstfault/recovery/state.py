@@ -48,6 +48,7 @@ class JobState(Identity):
         self.hosts = Hosts()
         self.replicas = Replicas()
         self.planned = 0  # `slot` at the latest plan, or at the job's start
+        self.halt_asked = 0  # `slot` when the halted hosts last changed
         self.resumed = 0  # `slot` at the latest `resume`
         self.retried = 0  # likewise, of one that ended no pause, and so asks for another try
         self.resumed_in_view = -1  # the view at the latest `resume`
@@ -305,7 +306,7 @@ class JobState(Identity):
         if (halted := tuple(self.hosts.halted)) != self.view.halted:
             if not is_new_view:
                 self._next_view(False, rescuer=self.view.rescuer)
-            self.views[-1] = replace(self.view, halted=halted)
+            self.views[-1], self.halt_asked = replace(self.view, halted=halted), self.slot
 
     def _holders_of(self, replicas: Iterable[int]) -> set[str]:
         places = (place for replica in replicas for place in self.topology.places_of(replica))

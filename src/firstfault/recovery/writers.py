@@ -28,16 +28,23 @@ class Lookouts:
     def asks(self, now_s: float) -> list[Send]:
         state, roster = self._state, self._roster
         is_due = now_s - self._asked_at_s >= roster.timing.heartbeat_s
-        if not (is_due and state.running and state.checkpoint_path):
+        if not (is_due and state.running and state.job.elastic):
             return []
         if all(
             roster.is_heard(host, now_s) or not state.runs_ranks(host) for host in state.writers
         ):
             return []
-        heard = [host for host in state.known if roster.is_heard(host, now_s)]
+        path = self._path()
+        heard = [host for host in state.known if path and roster.is_heard(host, now_s)]
         self._asked_at_s, self._turn = now_s, self._turn + LOOKERS
         turns = range(self._turn, self._turn + min(LOOKERS, len(heard)))
-        return [Send(heard[at % len(heard)], Ask(look_in=state.checkpoint_path)) for at in turns]
+        return [Send(heard[at % len(heard)], Ask(look_in=path)) for at in turns]
+
+    def _path(self) -> bytes:
+        """The ledger learns it with the job's first step, and heartbeats have it before that."""
+        state, beats = self._state, self._roster.beats.values()
+        told = (beat.checkpoint_path for beat in beats if beat.begun == state.begun)
+        return state.checkpoint_path or next(filter(None, told), b"")
 
 
 def reboots(state: JobState, due: Mapping[int, Verdict]) -> list[int]:

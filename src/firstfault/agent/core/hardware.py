@@ -91,8 +91,12 @@ class Hardware:
         shown = _gauge(line) if self._gauges or is_new_here else None
         if shown and is_new_here and len(self._seen) < MAX_SERIES:
             self._seen.add(_series(shown))
-        if shown and (not int(shown.value) or _series(shown)[0] == _LAST_XID):
-            for each in [g for g in self._gauges if _series(g) == _series(shown)]:
+        if shown:
+            self._forget_replaced(shown)
+
+    def _forget_replaced(self, shown: Gauge) -> None:
+        if not int(shown.value) or _series(shown)[0] == _LAST_XID:
+            for each in [g for g in self._gauges if g != shown and _series(g) == _series(shown)]:
                 self._gauges.remove(each)
                 self.changed = True
 
@@ -166,8 +170,11 @@ class Hardware:
     def is_stale(self, clue: Clue) -> bool:
         """A gauge shows a GPU's last fault for ever, so only its first sighting is a record."""
         shown = _gauge(clue.line) if "gauge" in clue.reading.fields else None
-        if shown is None or shown in self._gauges:
-            return shown is not None
+        if shown is None:
+            return False
+        self._forget_replaced(shown)
+        if shown in self._gauges:
+            return True
         self._gauges.append(shown)
         self.changed = True
         return False

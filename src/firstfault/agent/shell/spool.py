@@ -20,7 +20,7 @@ from msgspec import Struct
 from firstfault.agent.core.contract import MEMORY_FORMAT, Memory
 from firstfault.agent.shell.follow import Cursor
 from firstfault.evidence.batch import Batch
-from firstfault.files import replace_file
+from firstfault.files import sync_folder, write_file
 from firstfault.job.ledgers import supersedes
 from firstfault.store.logfile import LogFile
 
@@ -86,6 +86,9 @@ class Spool:
         self._folder = folder
         self._path = folder / "spool.log"
         self._lock = _lock(folder)
+        for draft in folder.glob("*.draft"):
+            draft.unlink(missing_ok=True)
+        self._draft = folder / f"{os.urandom(8).hex()}.draft"
         self._file = LogFile(self._path, "spool")
         self._failing = self._is_behind = False
         self._unwritten: Memory | None = None
@@ -102,14 +105,16 @@ class Spool:
     def remember(self, memory: Memory, sync: bool) -> None:
         self._unwritten = memory
         with self._best_effort():
-            self._keep_lock()
             try:
-                replace_file(self._folder / "memory", _encode(memory), sync)
+                with self._replacing(self._folder / "memory") as draft:
+                    write_file(draft, _encode(memory), sync)
             except OSError:
+                self._keep_lock()
                 # A successor would trust the old one, and not look for the ranks started since.
                 (self._folder / "memory").unlink(missing_ok=True)
                 raise
             if sync:
+                sync_folder(self._folder)
                 (self._folder / "memory.synced").unlink(missing_ok=True)
                 (self._folder / "memory.synced").hardlink_to(self._folder / "memory")
             self._unwritten = None
@@ -170,21 +175,30 @@ class Spool:
             self._unspooled.discard(record)
 
     def _keep_lock(self) -> None:
-        """Call before a file is replaced. A folder that was emptied may be another agent's now."""
+        """A folder that was emptied may be another agent's now."""
         path = self._folder / "lock"
         if not (path.exists() and os.path.samestat(os.fstat(self._lock), path.stat())):
             former, self._lock = self._lock, _lock(self._folder)
             os.close(former)
 
-    def _compact(self) -> None:
-        self._keep_lock()
-        draft = self._folder / "spool.new"
-        draft.unlink(missing_ok=True)
-        kept = [*self.waiting.values(), *([self.bookmarks] if self.bookmarks else [])]
-        fresh = LogFile(draft, "spool")
+    @contextmanager
+    def _replacing(self, path: Path) -> Iterator[Path]:
+        """An agent that takes the folder after the check removes the draft, so the rename fails."""
         try:
-            fresh.append([_encode(record) for record in kept], sync=False)
-            draft.replace(self._path)
+            yield self._draft
+            self._keep_lock()
+            self._draft.replace(path)
+        except OSError:
+            self._draft.unlink(missing_ok=True)
+            raise
+
+    def _compact(self) -> None:
+        self._draft.unlink(missing_ok=True)
+        kept = [*self.waiting.values(), *([self.bookmarks] if self.bookmarks else [])]
+        fresh = LogFile(self._draft, "spool")
+        try:
+            with self._replacing(self._path):
+                fresh.append([_encode(record) for record in kept], sync=False)
         except OSError:
             fresh.close()
             raise

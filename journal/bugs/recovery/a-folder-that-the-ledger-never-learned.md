@@ -1,0 +1,18 @@
+# Nobody looked in the folder of a job whose first step was missed
+
+**Found by** an independent model tester, as core-q7. **Part of it is open.**
+
+**How it showed.** The coordinators were cut off while ranks started. The job saved step 60, and all its hosts then lost power for good.
+Spares began from step 0.
+
+**Cause.** [Looks in the folder](a-writer-that-never-returned.md) need its path, which the ledger learned only with the job's first step.
+
+**Fix.** A coordinator also takes the path from any heartbeat of this job, which has it from the script's `join` on.
+
+**What stays.** In the tester's run the cut comes before `join`, so no process that survives has ever known the path: the script alone names
+it. The new ranks know it, but they start after the plan. To them, a checkpoint from before the plan and one that a cut-off host saved
+after it are the same files, and [loading the second](a-restart-loaded-a-zombies-checkpoint.md) breaks the fence. Naming the folder in the
+job's file would close this, and is a new setting.
+
+**Test.** `test_a_checkpoint_is_loaded_though_the_jobs_first_step_was_never_heard_of` in `tests/decider/test_writers.py`, seen to fail without
+the fix. The rest is its expected failure.

@@ -1,0 +1,39 @@
+"""Coordinators are unreachable from a job's start-up on. It trains and saves, its writer dies, and it restarts from step 0.
+
+The coordinators are cut off while the ranks load. The job saves steps 20, 40 and 60. h0, which writes them, loses power,
+and 12 s later so does h1. 5 s later the coordinators are back. --control: they are cut off just after the first step.
+"""
+
+import time
+
+from lab import main, now, until
+
+
+def scenario(s, control):
+    s.build(n=3, dp=2, pp=1, spares=2, timeout=30)
+    s.order("all", "await", path=str(s.root / "go"), when="join", new=True)
+    s.up(wait=False)
+    s.need(until(lambda: len(s.journal("start")) == 2, 60), "no ranks")
+    if control:
+        (s.root / "go").touch()
+        s.need(until(lambda: s.records("Healed"), 90), "no first step")
+    s.isolate("cs", s.cs, "mgmt")
+    (s.root / "go").touch()
+    s.need(until(lambda: any(r["n"] >= 70 for r in s.journal("step")), 120, 1), "too few steps")
+    s.power_off("h0")
+    time.sleep(12)
+    s.power_off("h1")
+    time.sleep(5)
+    saved = sorted(
+        int(f.parent.name[5:]) for f in (s.root / "ckpt").glob("lineage-*/step-*/shard-0")
+    )
+    t = now()
+    s.heal("cs")
+    first = (
+        s.need(until(lambda: s.journal("step", t), 200, 1), "the job did not train again")[0]["n"]
+        - 1
+    )
+    return first < saved[-1], f"the folder had steps {saved}; the job went on from step {first}"
+
+
+main(scenario, limit_s=450)
