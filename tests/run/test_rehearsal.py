@@ -191,6 +191,22 @@ def test_a_file_that_another_run_wrote_after_the_rehearsal_began_is_put_back(reh
     assert rehearsed(lines) == {"model": "real"}
 
 
+@pytest.mark.parametrize(
+    "lines",
+    [
+        "pathlib.Path('last').touch(); os.remove('last')",
+        "os.remove('best'); os.link('last', 'best')",
+        "open('last', 'w').write('1'); open('alias', 'w').write('2')",
+        pytest.param("import torch; torch.save(1, 'last')", marks=needs_torch),
+    ],
+)
+def test_files_are_put_back_after_a_touch_a_hard_link_or_a_save_with_no_join(rehearsed, lines):
+    for name in ("last", "best"):
+        Path(name).write_text(name), os.utime(name, (1, 1))
+    os.link("last", "alias")
+    assert rehearsed(lines) == {"last": "last", "alias": "last", "best": "best"}
+
+
 def test_the_rehearsals_own_files_are_not_brought_back(rehearsed):
     lines = """
 open('new', 'w').write('1'); open('new', 'w').write('2')

@@ -13,5 +13,7 @@ for the first, and trains or exports wrongly in the second. Twins cannot wait fo
 
 **What failed.** [Running on](early-stop-falls-through.md) trained past an early stop. Moving the frame and copying its variables was
 wrong for [a first value](initialised-score-trains-on.md), [a list](a-missed-break-on-a-list.md) and [a shard](return-gives-twins-shard.md).
+We also ran that pair with the exit taken out. The replacement
+agreed with its twin in the first, and in the second ran the later lines with `done` false, where its twin had it true.
 
 **Tests.** `test_a_replacement_that_missed_a_break_runs_the_lines_after_it`, an expected failure.

@@ -23,10 +23,15 @@ amounts, was not refused, and lost a half to the check itself. Taking fewer item
 
 **Cost.** One more pass in each loop of a one-replica job whose stream has such a reader.
 
-**Left.** A reader that begins to keep items late, where no variable of its own shows it, as in a `yield from`, is refused only
-when twins next repeat a batch.
+**The second fix.** A `yield from` keeps its parts in an iterator with no name, so one that began to split only later was missed. The
+collector does list that iterator. A second run is now asked for when an attempt first leaves more loops over sequences unfinished than an
+earlier one did. Refusing at once would be wrong for a loop that then breaks. This costs one search of the heap in each loop with such a reader.
+
+**Where it fails.** `chain.from_iterable(map(...))` has no frame, so nothing leads from the stream to it. A generator that walks an item by
+an index of its own looks like one that counts. If either begins late, it is refused only when twins next repeat a batch
+(`test_a_chain_that_splits_only_a_later_item_is_refused`, an expected failure).
 
 **What the fix broke.** An independent model tester found that one replica was refused for a generator with a counter and
 noise of its own (torch-p5). There, only sizes are now compared.
 
-**Tests.** `test_a_generator_that_keeps_a_part_of_each_item_is_refused` and the four after it.
+**Tests.** `test_a_generator_that_keeps_a_part_of_each_item_is_refused` and those after it.

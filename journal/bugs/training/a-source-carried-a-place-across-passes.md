@@ -15,7 +15,10 @@ after the look would leave a second iterator one item ahead.
 **Cost.** Such a source is read from its start by each new process.
 
 **Left.** One that begins again with other contents, as under a new shuffle or noise, still looks like augmentation
-(`test_so_does_one_whose_items_have_noise`, an expected failure).
+(`test_so_does_one_whose_items_have_noise`, an expected failure). We tried reading the earlier passes whenever the first item differs.
+That test then passed. But a sound source with unseeded noise, resumed in its 21st pass, read 2,001 items in place of 6, and was then
+refused. Until it has read them all, a new process sees the same of both: equal labels, and contents that match no recorded item. Even
+without the refusal, each replacement in such a job would read the whole run again.
 
 **What the fix broke.** An independent model tester found that a setting which went off, on and off was refused (torch-p11). A part that is
 still as at first after all earlier passes carries nothing, and now passes.

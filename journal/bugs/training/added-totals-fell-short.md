@@ -29,5 +29,11 @@ the last length outranked a total which the item named (torch-p8). The steps tha
 That in turn cut added phases of 10, 10 and 20 short (torch-p14), since they too ask for 10 and then 30. If a constant names the 20, that is
 now a doubt. If nothing does, the two scripts look the same (`test_a_phase_of_twice_the_length_is_not_cut_short_in_silence`).
 
+**The third fix.** Their calls are the same, but their code is not. If each total is a variable that is set once, and is otherwise only
+added to with `+=` or printed, every later total is added up, and nothing is guessed. That trains 10, 10 and 20 rightly, and lengths that
+nothing names. Any other use of the variable, as in `total += 70 - total`, falls back to the guesses, and so does an attribute or a total that a
+helper is given. The two expected failures now stand for those. Marking `step.number` with a subclass of `int` would tell `done + 10` from
+them, but would hand that class to every logger, and was not built.
+
 **Tests.** `tests/loops/test_totals.py`, `test_a_replacement_takes_its_twins_total_where_its_own_was_added_up` and the two
 after it, and `test_phases_that_are_counted_from_outside_are_refused`.

@@ -16,6 +16,9 @@ writer only ever links, so the right shard stays whichever ends first.
 the next vote would close the window altogether, but a hang or a crash in that step would then lose
 a whole interval of sound work, which is far likelier. Neither was built.
 
+**A late second save.** `test_a_second_save_that_wakes_late_harms_no_checkpoint` pauses it at three points, while the job prunes, restarts,
+is rerun or saves on. No later checkpoint and no open file changed, and a step that it revives is pruned again.
+
 **Cost.** One more hash of the state for each checkpoint.
 
 **Still open.** A job that dies before the second save loads the wrong one. No twin's state is left

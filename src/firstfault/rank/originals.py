@@ -6,6 +6,7 @@ import os
 import re
 import shutil
 import stat
+import sys
 import threading
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
@@ -16,6 +17,8 @@ from typing import Any
 MAX_EDITED_BYTES = 256 << 20  # in all: NumPy maps a data set for writing, unless it is told not to
 _WRITES = "open", "replace"
 _WORDS = r"[^\s'\"<>|;&()=]+", r"'([^']*)'", r'"([^"]*)"', r".+"
+# By module, a function that opens a file natively, and the place of its argument that names that.
+_NATIVE = {"torch.serialization": ("_open_zipfile_writer", 0), "safetensors": ("serialize_file", 1)}
 _thread = threading.local()
 
 
@@ -23,6 +26,7 @@ class Originals:
     def __init__(self, scratch: Path) -> None:
         self._logs, self._began = scratch.parent, scratch / "began"
         self._kept, self._moved = scratch / "originals", scratch / "moved"
+        self._unwatched = dict(_NATIVE)
 
     def begin(self) -> None:
         """In each process, as Python starts. A later file than the first may be its own."""
@@ -44,6 +48,12 @@ class Originals:
             self._keep("replace", *arguments[1::2])
         elif event == "os.remove":
             self._keep(event, *arguments)
+        elif event == "os.utime":
+            self._keep(event, *arguments[0::3])
+        elif event == "exec":  # as of each module that is imported
+            for module, (name, argument) in list(self._unwatched.items()):
+                if hasattr(sys.modules.get(module), name) and self._unwatched.pop(module, None):
+                    self._keep_before(sys.modules[module], name, argument)
         elif event in ("os.system", "subprocess.Popen"):
             command, folder = (
                 (arguments, None) if event == "os.system" else (arguments[1][1:], arguments[2])
@@ -51,12 +61,10 @@ class Originals:
             for path in _named_in(command, os.fsdecode(folder or "")):
                 self._keep("command", path, is_edit=True)
 
-    def keep_before(self, module: Any, name: str, argument: int) -> None:
-        """For a function that opens its file natively, of which Python announces nothing."""
-
+    def _keep_before(self, module: Any, name: str, argument: int) -> None:
         @wraps(plain := getattr(module, name))
         def write(*arguments: Any, **options: Any) -> Any:
-            self._keep("open", arguments[argument])
+            self._keep("open", (*arguments[argument:], options.get("filename"))[0])
             return plain(*arguments, **options)
 
         setattr(module, name, write)
@@ -67,7 +75,7 @@ class Originals:
         for kept in _files_in(self._kept):
             name = kept.relative_to(self._kept)
             try:
-                _put_back(kept, "/" / name, displaced / name)
+                self._put_back(kept, "/" / name, displaced / name)
             except OSError as error:
                 errors.append(error)
         if errors:
@@ -80,7 +88,7 @@ class Originals:
         _thread.is_copying = True
         try:
             given = Path(f"/proc/self/fd/{folder}" if folder >= 0 else "", os.fsdecode(name))
-            follows = event in ("open", "command")
+            follows = event in ("open", "command", "os.utime")
             path = given.resolve() if follows else given.parent.resolve() / given.name
             if not any(map(path.is_relative_to, (str(self._logs), "/dev", "/proc", "/sys"))):
                 for each in _files_in(path) if event == "os.rename" else [path]:
@@ -103,32 +111,53 @@ class Originals:
         return fits
 
     def _is_older(self, path: Path) -> bool:
-        return path.lstat().st_mtime_ns < self._began.stat().st_mtime_ns
+        was_older = self._mark_of(path, "touched").exists()
+        return was_older or path.lstat().st_mtime_ns < self._began.stat().st_mtime_ns
 
-    def _mark_of(self, path: Path) -> Path:
-        """It says that the rehearsal has written that file, or has moved a folder there."""
-        return self._moved / hashlib.sha256(bytes(path)).hexdigest()
+    def _mark_of(self, path: Path, what: object = "written") -> Path:
+        return self._moved / f"{hashlib.sha256(bytes(path)).hexdigest()}-{what}"
+
+    def _of_inode(self, path: Path, what: str) -> Path:
+        return self._moved / f"{(found := path.lstat()).st_dev}-{found.st_ino}.{what}"
 
     def _is_real(self, path: Path, event: str) -> bool:
         """A new file that is only deleted or moved is likelier a draft by native code."""
-        marks = map(self._mark_of, (path, *path.parents))
+        marks = self._of_inode(path, "kept"), *map(self._mark_of, (path, *path.parents))
         return self._is_older(path) or (event in _WRITES and not any(map(Path.exists, marks)))
 
     def _copy(self, path: Path, event: str) -> None:
         found, kept = path.lstat(), self._kept.joinpath(*path.parts[1:])
-        moved = self._moved / f"{found.st_dev}-{found.st_ino}"  # it is kept under its first name
+        moved = self._of_inode(path, "moved")  # it is kept under its first name
         is_a_file = stat.S_ISREG(found.st_mode) or stat.S_ISLNK(found.st_mode)
         if not (is_a_file and self._is_real(path, event)) or moved.exists():
             return
-        if not os.path.lexists(kept):
+        if event == "os.utime":
+            self._mark_of(path, "touched").touch()
+        elif not os.path.lexists(kept):
+            self._mark_of(path, found.st_ino).touch()
             kept.parent.mkdir(parents=True, exist_ok=True)
             draft = self._moved / f"draft-{os.getpid()}-{threading.get_ident()}"
             shutil.copy2(path, draft, follow_symlinks=False)
             with suppress(FileExistsError):  # another rank was quicker, and may be writing by now
                 os.link(draft, kept, follow_symlinks=False)
             draft.unlink()
+            moved.with_suffix(".kept").touch()
         if event == "os.rename":
             moved.touch()
+
+    def _put_back(self, kept: Path, path: Path, aside: Path) -> None:
+        are_plain = path.is_file() and not (path.is_symlink() or kept.is_symlink())
+        is_same = are_plain and self._mark_of(path, path.stat().st_ino).exists()
+        if not (are_plain and filecmp.cmp(kept, path, shallow=is_same)):
+            if os.path.lexists(path):
+                try:
+                    _copy_over(path, aside)
+                except OSError:  # the original comes first, and half a copy is of no use
+                    aside.unlink(missing_ok=True)
+            if not is_same:  # or else it is mended in place, with any other names that it has
+                path.unlink(missing_ok=True)
+            _copy_over(kept, path)
+        kept.unlink()
 
 
 def _named_in(command: Sequence[Any], folder: str) -> Iterator[str]:
@@ -140,22 +169,8 @@ def _named_in(command: Sequence[Any], folder: str) -> Iterator[str]:
     return filter(os.path.isfile, files + within)
 
 
-def _put_back(kept: Path, path: Path, aside: Path) -> None:
-    are_plain = path.is_file() and not (path.is_symlink() or kept.is_symlink())
-    if not (are_plain and filecmp.cmp(kept, path)):
-        if os.path.lexists(path):
-            try:
-                _copy_over(path, aside)
-            except OSError:  # the original comes first, and half a copy is of no use
-                aside.unlink(missing_ok=True)
-        _copy_over(kept, path)
-    kept.unlink()
-
-
 def _copy_over(source: Path, path: Path) -> None:
     path.parent.mkdir(parents=True, exist_ok=True)
-    if source.is_symlink() or path.is_symlink():
-        path.unlink(missing_ok=True)
     shutil.copy2(source, path, follow_symlinks=False)
 
 

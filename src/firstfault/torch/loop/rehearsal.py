@@ -8,13 +8,8 @@ tried in late ones, and starts only a few times.
 import time
 import traceback
 from collections.abc import Callable
-from contextlib import suppress
-from importlib import import_module
 from pathlib import Path
 
-import torch
-
-from firstfault.rank.originals import Originals
 from firstfault.rank.rehearsal import (
     CHECKPOINT_STEPS,
     KILL_AT,
@@ -43,10 +38,6 @@ class Rehearsal:
         self._point, self._checkpoints = point, checkpoints
         self._last: Step | None = None
         self._is_resuming = False  # it has a step from before the restart to repeat
-        originals = Originals(scratch.folder)
-        originals.keep_before(torch.serialization, "_open_zipfile_writer", argument=0)
-        with suppress(ImportError):  # the script may import it only where it exports
-            originals.keep_before(import_module("safetensors.torch"), "serialize_file", argument=1)
 
     def at_attempt(self, loop: Loop, step: Step) -> None:
         """Before the script is given it."""

@@ -1,0 +1,16 @@
+# A rehearsal took a newer real file for its own
+
+**Found by** a review of what a paused rehearsal can do, and by an independent model tester (tools-q1).
+
+**How it showed.** A real run wrote a file after the rehearsal had begun, or the script touched it. The rehearsal then replaced it, and kept no copy.
+
+**Cause.** Only a file's time said whose it was.
+
+**Fix.** A rehearsal marks each path that it writes, and keeps whatever it first finds there. A real file that it touches stays real.
+
+**Options.** Keeping a newer file that is only deleted would bring back every draft of native code. Keeping one that is only appended to
+would cut a live run's log short when it is put back. Neither is kept.
+
+**Left.** A real run that writes between two of the rehearsal's own writes of one file loses that version.
+
+**Tests.** `test_a_file_that_another_run_wrote_after_the_rehearsal_began_is_put_back` and the two after it.

@@ -1,0 +1,17 @@
+# A rehearsal's command replaced a real file
+
+**Found by** the developers, as what was left of K19.
+
+**How it showed.** `os.system("echo rehearsed > export")` left its output there. So did `cp`.
+
+**Cause.** Python announces no write of another program.
+
+**Fix.** It does announce the command. Each older file among its words is kept, and so are their namesakes in the folders among those.
+
+**Cost.** A command's inputs look like its outputs, so these copies share the budget for edits. An input that another run changes
+meanwhile is [put back too](../training/a-late-rehearsal-put-back-an-old-file.md).
+
+**Where it fails.** A name that the program works out, as in `> ex$(echo port)`, is in no event, and nor is a write by native code.
+The second case of `test_a_rehearsal_puts_back_what_another_program_has_replaced` shows that, as an expected failure. A file over the budget is not kept.
+
+**Tests.** That test's first case, and `test_a_file_that_a_command_names_is_put_back`.
