@@ -52,7 +52,7 @@ class Originals:
             self._keep(event, *arguments[0::3])
         elif event == "exec":  # as of each module that is imported
             for module, (name, argument) in list(self._unwatched.items()):
-                if hasattr(sys.modules.get(module), name) and self._unwatched.pop(module, None):
+                if hasattr(sys.modules.get(module), name) and self._unwatched.pop(module, False):
                     self._keep_before(sys.modules[module], name, argument)
         elif event in ("os.system", "subprocess.Popen"):
             command, folder = (
