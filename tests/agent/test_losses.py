@@ -172,6 +172,31 @@ def test_a_gpu_that_died_between_a_reboot_and_the_agents_start_counts(
     uvloop.run(scenario())
 
 
+@pytest.mark.parametrize("name", ["monitor.log", "s0/kern.log"])
+@pytest.mark.parametrize("is_released", [False, True])
+def test_a_reboot_voids_no_unread_record_but_a_release_does(
+    tmp_path, monkeypatch, name, is_released
+):
+    async def scenario():
+        async with cluster_in(tmp_path, logs=[tmp_path / "monitor.log"]) as cluster:
+            (log := tmp_path / name).parent.mkdir(exist_ok=True)
+            log.write_text("started\n")
+            agent = await cluster.start("s0")
+            cluster.tell("s0", orders())
+            await until(lambda: cluster.beats["s0"].slot)
+            agent.close()
+            with log.open("a") as file:
+                file.write(f"{XID_79}\nLinux version 6.8\n{PORT_DOWN}\n")
+            monkeypatch.setattr(host_module, "boot_id", lambda: "the next")
+            await cluster.start("s0")
+            cluster.tell("s0", orders(2, released={"s0": 2} if is_released else {}))
+            await until(lambda: cluster.beats["s0"].slot == 2)
+            beat = cluster.beats["s0"]
+            assert (beat.broken, beat.unplugged) == (not is_released, False)
+
+    uvloop.run(scenario())
+
+
 @pytest.mark.parametrize("agent_runs", [True, False], ids=["running", "with no agent"])
 def test_a_job_goes_on_and_restarts_after_its_run_folder_is_removed(tmp_path, agent_runs):
     async def scenario():

@@ -1,17 +1,15 @@
 """A log that is rotated while nobody reads it is read whole, or the loss is told."""
 
 import asyncio
-import bz2
 import gzip
-import lzma
 import os
 import shutil
+import subprocess
 from itertools import count
 
 import pytest
 import uvloop
 
-from firstfault.agent.shell import follow
 from firstfault.agent.shell.follow import START, FileFollower
 
 
@@ -27,7 +25,7 @@ class Log:
         self.lines += new
         with self.path.open("a") as file:
             file.writelines(f"{line}\n" for line in new)
-        self._date(self.path)
+        self.date(self.path)
 
     def old(self, number):
         return self.path.with_name(f"kern.log.{number}")
@@ -39,15 +37,15 @@ class Log:
         if how == "rename":
             self.path.rename(self.old(1))
         else:
-            self._date(shutil.copy(self.path, self.old(1)))
+            self.date(shutil.copy(self.path, self.old(1)))
         self.path.write_text("")
-        self._date(self.path)
+        self.date(self.path)
 
-    def _date(self, path):
+    def date(self, path):
         os.utime(path, (at := next(self._clock), at))
 
 
-def read_around(log, change, restarts=True):
+def read_around(log, change, restarts=True, start=START):
     """The lines that are read before and after the change, and how many losses are told."""
     heard, losses = [], []
 
@@ -57,7 +55,7 @@ def read_around(log, change, restarts=True):
         )
 
     async def scenario():
-        (reader := follower(START)).drain()
+        (reader := follower(start)).drain()
         change()
         if restarts:
             reader.close()
@@ -127,10 +125,15 @@ def test_a_file_that_was_moved_elsewhere_is_told_of(tmp_path, before):
 
 
 @pytest.mark.parametrize(
-    ("suffix", "packer"), [("gz", gzip), ("xz", lzma), ("bz2", bz2), ("zst", lzma)]
+    ("suffix", "packer"),
+    [("gz", "gzip"), ("xz", "xz"), ("bz2", "bzip2"), ("zst", "zstd"), ("lz4", "lz4")],
 )
-@pytest.mark.parametrize("gone", [1, 2])
-def test_a_file_that_was_compressed_unread_is_read_or_told_of(tmp_path, gone, suffix, packer):
+@pytest.mark.parametrize(("gone", "is_cut"), [(1, False), (2, False), (1, True), (2, True)])
+def test_a_file_that_was_compressed_unread_is_read_or_told_of(
+    tmp_path, gone, is_cut, suffix, packer
+):
+    if not shutil.which(packer):
+        pytest.skip(f"needs {packer}")
     (log := Log(tmp_path)).write(1)
 
     def change():
@@ -138,28 +141,14 @@ def test_a_file_that_was_compressed_unread_is_read_or_told_of(tmp_path, gone, su
             log.write(1)
             log.rotate("rename")
         log.write(1)
-        (packed := log.old(f"{gone}.{suffix}")).write_bytes(
-            packer.compress(log.old(gone).read_bytes())
-        )
+        whole = subprocess.check_output([packer, "-c", log.old(gone)])
+        (packed := log.old(f"{gone}.{suffix}")).write_bytes(whole[:-9] if is_cut else whole)
         shutil.copystat(log.old(gone), packed)
         log.old(gone).unlink()
 
     heard, losses = read_around(log, change)
-    lost = [f"line {3 - gone}"] * (suffix == "zst")
+    lost = [f"line {3 - gone}"] * is_cut
     assert (heard, losses) == ([line for line in log.lines if line not in lost], len(lost))
-
-
-def test_after_a_reboot_only_that_boots_gpu_lines_are_news(tmp_path):
-    async def scenario():
-        (log := Log(tmp_path)).write(1)
-        (reader := FileFollower(log.path, print, None)).close()
-        with log.path.open("a") as file:
-            for boot in (1, 2):
-                file.write(f"kernel: Linux version 6.8\nNVRM: Xid in boot {boot}\nport down\n")
-        news, end = follow.gpu_lines_of_this_boot(log.path, reader.cursor)
-        assert (news, end.offset) == (["NVRM: Xid in boot 2"], log.path.stat().st_size)
-
-    uvloop.run(scenario())
 
 
 def test_a_file_that_was_rotated_into_another_folder_is_read(tmp_path):
@@ -210,3 +199,18 @@ def test_an_archived_file_hides_no_later_one(tmp_path):
         log.old(2).rename(tmp_path / "old/kern.log.2")
 
     assert read_around(log, change) == (log.lines, 0)
+
+
+@pytest.mark.parametrize("restarts", [True, False])
+@pytest.mark.parametrize("is_packed", [True, False])
+def test_a_first_reader_of_an_empty_log_skips_what_the_rotated_one_held(
+    tmp_path, is_packed, restarts
+):
+    """Its writer added a line to the rotated file before it moved over."""
+    (log := Log(tmp_path)).write(3)
+    log.path.rename(old := log.old("1.gz" if is_packed else 1))
+    log.write(0)
+    if is_packed:
+        old.write_bytes(gzip.compress(old.read_bytes()))
+    log.date(old)
+    assert read_around(log, lambda: log.write(1), restarts, start=None) == (["line 3"], 0)

@@ -13,7 +13,10 @@ MB/s, so bzip2 would have held the agent for 9 s.
 **Test.** `test_a_file_that_was_rotated_into_another_folder_is_read` and its neighbours.
 
 **Costs and limits.** Nothing says where a file went that left the folder, and `open_by_handle_at` needs a privilege and
-misses copies. That, zstd and lz4 are still only reported.
+misses copies. That is still only reported: see [what was tried](a-log-rotated-out-of-its-folder.md).
+
+**zstd and lz4** are unpacked by their own programs, which a host that packs with them has. Their status shows a file that was cut
+short, and lz4 needs no new dependency. `test_a_file_that_was_compressed_unread_is_read_or_told_of` packs with the real programs.
 
 **What the first fix broke.** A file in a subfolder hid later ones beside the log, and an Xid was lost (launch-p6):
 `test_an_archived_file_hides_no_later_one`.

@@ -28,8 +28,7 @@ MAX_SEARCH_BYTES = 1 << 30  # for its last traceback, at about 1 GB a second
 POLL_S = 0.05  # for a file that cannot be watched, or is being rotated
 CHECK_S = 2.0  # for one that is watched: a network file system sends no notices
 TRIM_BYTES = 1 << 20  # disk is given back in multiples of this
-_OF_A_GPU = "NVRM: "
-_BOOTS = "Linux version "  # in a kernel's first lines
+OF_A_GPU = "NVRM: "
 KMSG_RECORD_BYTES = 8192
 KMSG_RECORDS_A_TURN = 500
 MAX_KMSG_TURNS = 1024  # more records than the largest ring holds, so a live flood cannot hold us
@@ -74,6 +73,9 @@ class FileFollower:
             if not self._find(cursor):
                 self._lose()
         elif self._open(path) and cursor is None:
+            if not self._unread_bytes():  # its writer may have yet to leave the rotated file
+                self._look_ahead(rotation.since(path, self.cursor)[1][-1:])
+                self._next_file()
             self._go_to(self._offset + self._unread_bytes())
         self._timer = self._loop.call_later(0, self._turn)
 
@@ -338,7 +340,7 @@ class KernelFollower:
         self.passed_over: list[str] = []  # those of the old records that are about GPUs
         # Reading past the old records, rather than seeking, tells us where the new ones begin.
         while cursor is None and (lines := self._records()):
-            self.passed_over += (line for line in lines if f";{_OF_A_GPU}" in line)
+            self.passed_over += (line for line in lines if f";{OF_A_GPU}" in line)
         self._loop.add_reader(descriptor, self._turn)
         # An overrun raises POLLERR, on which the event loop stops watching a descriptor.
         self._timer = self._loop.call_later(CHECK_S, self._check)
@@ -390,20 +392,18 @@ class KernelFollower:
 Follower = FileFollower | KernelFollower
 
 
-def gpu_lines_of_this_boot(path: Path, cursor: Cursor) -> tuple[list[str], Cursor]:
-    """From a kernel log that is a file, whose cursor is of an earlier boot. Gives its end too."""
-    boots: list[list[str]] = []
+def backlog(
+    path: Path, cursor: Cursor, counts: Callable[[str], bool], on_loss: Callable[[], object]
+) -> tuple[list[str], Cursor]:
+    """The lines after the cursor that count, each once, and the file's end."""
+    found: dict[str, None] = {}
 
     def sift(lines: list[str], _: int | None) -> None:
-        for line in lines:
-            if _BOOTS in line:
-                boots[:] = [[]]
-            elif boots and _OF_A_GPU in line:
-                boots[0].append(line)
+        found.update(dict.fromkeys(filter(counts, lines)))
 
-    with closing(FileFollower(path, sift, cursor)) as log:
+    with closing(FileFollower(path, sift, cursor, on_loss=on_loss)) as log:
         log.drain()
-        return boots[0] if boots else [], log.cursor
+        return list(found), log.cursor
 
 
 def follow(

@@ -14,6 +14,7 @@ from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from math import inf
+from pathlib import Path
 
 import structlog
 from msgspec import Struct
@@ -28,11 +29,12 @@ from firstfault.agent.shell import rendezvous, stand_in
 from firstfault.agent.shell.checkpoints import FolderLooks
 from firstfault.agent.shell.datagrams import ProbeSocket
 from firstfault.agent.shell.follow import (
+    OF_A_GPU,
     Cursor,
     Follower,
     KernelFollower,
+    backlog,
     follow,
-    gpu_lines_of_this_boot,
 )
 from firstfault.agent.shell.health import HealthCheck
 from firstfault.agent.shell.inventory import HostInventory
@@ -294,25 +296,32 @@ class HostAgent:
     def _follow_host_logs(self) -> None:
         """Each is read from where an earlier agent stopped, or else from its end.
 
-        After a reboot the kernel's buffer holds only this boot, so what it says of GPUs is news.
-        Its other records are not: unused ports go down at boot, and firmware tells of the last one.
+        Of what a kernel logged around a reboot, only what it says of GPUs is news. Unused ports go
+        down at boot, and firmware tells of the last one.
         """
         marks = self._spool.bookmarks
+        left = marks.cursors if marks and marks.boot != boot_id() else None
         sinks = dict.fromkeys(self._config.agent.logs, self._on_monitor_lines)
         if kernel := self._paths.kernel_log:
             sinks.setdefault(kernel, self._on_kernel_lines)
-            left = marks.cursors.get(str(kernel)) if marks and marks.boot != boot_id() else None
-            if left and kernel.is_file():
-                news, self._cursors[str(kernel)] = gpu_lines_of_this_boot(kernel, left)
-                self._loop.call_soon(self.feed, news)
         for path, sink in sinks.items():
             cursor = self._cursors.get(str(path))
+            if left and str(path) in left and path.is_file():
+                counts = partial(self._outlasts_a_reboot, path)
+                news, cursor = backlog(path, left[str(path)], counts, self._on_lost_log)
+                self._loop.call_soon(sink, news, None)
             log = self._logs[str(path)] = follow(path, sink, cursor, self._on_lost_log)
             self._cleanup.callback(log.close)
             if isinstance(log, KernelFollower):
                 self._numbering = Numbering(log.cursor.offset)
-                if marks and marks.boot != boot_id():
+                if left is not None:
                     self._loop.call_soon(self.feed, log.passed_over)
+
+    def _outlasts_a_reboot(self, path: Path, line: str) -> bool:
+        if path not in self._config.agent.logs or " kernel: " in line:
+            return OF_A_GPU in line
+        reading = self._classify(line)
+        return reading.role == "hardware" and reading.kind != "port_down"
 
     def _open_bell(self) -> None:
         def rung() -> None:

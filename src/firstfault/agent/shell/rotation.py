@@ -9,25 +9,38 @@ import gzip
 import lzma
 import os
 import re
+import subprocess
 import zlib
-from collections.abc import Callable
-from contextlib import suppress
-from io import BufferedIOBase
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from functools import partial
 from math import inf
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from msgspec import Struct
 
 TAIL_BYTES = 512  # before a place, by which it is known
 _FIRST_DATE = 100_000  # as YYMMDD
-_COMPRESSED = r"\.(?:gz|xz|bz2|zst|lz4)"
+
+
+@contextmanager
+def _unpacked_by(program: str, path: Path) -> Iterator[object]:
+    with subprocess.Popen([program, "-dcq", path.absolute()], stdout=subprocess.PIPE) as unpacker:
+        yield unpacker.stdout
+    if unpacker.returncode:
+        raise OSError(f"{program} did not unpack all of {path}")
+
+
 # Each with the most text that it may give, which holds up the agent for a few tenths of a second.
-_UNPACKERS: dict[str, tuple[Callable[[Path], BufferedIOBase], int]] = {
+_UNPACKERS: dict[str, tuple[Callable[[Path], Any], int]] = {
     ".gz": (gzip.GzipFile, 64 << 20),
     ".xz": (lzma.LZMAFile, 24 << 20),
     ".bz2": (bz2.BZ2File, 4 << 20),
+    ".zst": (partial(_unpacked_by, "zstd"), 64 << 20),
+    ".lz4": (partial(_unpacked_by, "lz4"), 64 << 20),
 }
+_COMPRESSED = "|".join(map(re.escape, _UNPACKERS))
 
 
 class Cursor(Struct, frozen=True, array_like=True):
@@ -52,8 +65,6 @@ class Rotated(NamedTuple):
         """A descriptor of its plain text. Raises OSError."""
         if not self.packing:
             return os.open(self.path, os.O_RDONLY | os.O_NONBLOCK)
-        if self.packing not in _UNPACKERS:
-            raise OSError(f"{self.path} is in a format that Python cannot unpack")
         unpack, most = _UNPACKERS[self.packing]
         try:
             with unpack(self.path) as packed:
@@ -64,6 +75,8 @@ class Rotated(NamedTuple):
             raise OSError(f"{self.path} is too large to unpack")
         with open(os.memfd_create("log"), "wb") as plain:
             plain.write(text)
+            plain.flush()
+            os.utime(plain.fileno(), ns=(self.modified_ns, self.modified_ns))
             return os.dup(plain.fileno())
 
 
