@@ -25,6 +25,7 @@ a host anew. And the gap is added to its silence, once the coordinator has read 
 | Seconds from a host's death to its name | 509af6d8 | 9e085484 | First fix | Both |
 |---|---|---|---|---|
 | All coordinators stall for 2 s in every 4, in virtual time | 50.8 | 105, when the stalls end | | 51.8 |
+| The same on real processes | | 105 | | 51.9 |
 | Coordinators and agents sleep for up to 1.5 s at a time | | 69 | 67 | 50 |
 | The same, for up to 2 s | | | over 88 | 59 |
 | The same, for up to 3 s | | | over 88 | 74 |
