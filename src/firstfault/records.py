@@ -386,6 +386,7 @@ class Entry(Struct, frozen=True, kw_only=True):
     opens_incarnation: bool = False  # it records a `recover`, so earlier votes count for nothing
     # For a release, or if a disturbance may begin with it: how far a few hosts' clocks are ahead.
     clocks_s: dict[str, float] = {}
+    outlived: tuple[str, ...] = ()  # idle hosts that were heard after a plan ended their ranks
 
 
 _CLOSING = Ruling | Close | End | SetAside | Diagnosed

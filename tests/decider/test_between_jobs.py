@@ -41,6 +41,20 @@ def test_a_stop_ends_a_held_job_whose_rank_hangs_on_a_dead_gpu(ranks, ended, sto
     assert (site.state.ended or None, site.state.checkpoint.step) == (ended, 40)
 
 
+def test_a_stop_has_the_survivors_save_though_plans_are_paused():
+    site = Site.training(spares=0)
+    site.stop()
+    site.start(min_replicas=3)
+    site.load(0, 1, 2)
+    site.steps[0] = 40
+    site.ask(records.Pause())
+    site.break_gpu("h2")
+    assert site.state.checkpoint is None
+    site.ask(records.StopJob())
+    saved = site.state.checkpoint
+    assert (site.state.ended, saved and saved.step) == ("stopped", 40)
+
+
 def test_a_host_of_a_job_that_has_ended_can_be_removed():
     site = Site.training()
     site.stop()

@@ -95,10 +95,7 @@ class WithAFolder(Site):
         return replace(beat, checkpoint_path=path, checkpoint=self.found.get(host))
 
 
-TOO_SOON = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody has missed it yet")
-
-
-@pytest.mark.parametrize("after_s", [3, pytest.param(0.2, marks=TOO_SOON)])
+@pytest.mark.parametrize("after_s", [3, 0.2, 0])
 def test_a_checkpoint_from_before_the_plan_is_loaded_though_its_writers_never_return(after_s):
     site = WithAFolder.training()
     site.saved = Checkpoint(0, 5)

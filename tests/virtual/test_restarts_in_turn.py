@@ -63,7 +63,6 @@ def test_the_last_port_to_return_from_a_whole_outage_gets_the_stall_limit_again(
     assert [plan.at_s >= 5 + 55 + 50 for plan in outcome.plans] == [True] * plans
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody remembers hearing it")
 def test_a_spare_that_is_switched_off_is_not_named_though_all_coordinators_restart():
     faults = fault("gpu_fatal", "h2", at_s=5.0), fault("host_crash", "h3", at_s=9.0)
     restart = fault("coord_crash", "all", at_s=12.0, for_s=1.0)

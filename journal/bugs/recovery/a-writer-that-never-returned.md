@@ -24,5 +24,4 @@ coordinator has heard of was saved before its plan, so the plan names it, and no
 
 **Cost.** Each heartbeat of a host with ranks carries the path. Agents now list the folder, a few times a second in all, while a writer is silent.
 
-**What stays.** If the writer falls silent just as it has saved, and another fault forces a full restart before it is missed (2.5
-heartbeats), nobody has looked yet. The same test has that as an expected failure.
+This left [a writer that had yet to be missed](a-writer-that-fell-silent-as-it-saved.md).

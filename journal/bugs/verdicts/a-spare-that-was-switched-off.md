@@ -13,5 +13,5 @@ survives restarts in turn.
 **Test.** `test_new_coordinators_name_a_host_that_left_only_if_it_was_not_heard_since` in `tests/virtual/test_restarts_in_turn.py`.
 
 **What else was tried, and costs.** A peer's count of the silence would have needed no new field, but a peer that has restarted
-also counts from after the plan, so a dead host would go unnamed. If all coordinators restart at once within those 150 s,
-nobody knows, and the spare is still named. That would take a ledger record for each host that leaves. It is an expected failure.
+also counts from after the plan, so a dead host would go unnamed. This left
+[a restart of them all](../recovery/all-coordinators-forgot-a-spare.md).

@@ -1,12 +1,13 @@
 """What to record about trouble: a verdict and its plan, how it closed, or something gentler."""
 
 import dataclasses
+from math import inf
 
 from msgspec.structs import replace
 
 from firstfault import records
 from firstfault.attribution import bundle as bundles
-from firstfault.attribution.case import Case
+from firstfault.attribution.case import Case, name_hosts
 from firstfault.attribution.recurrence import OF_LIVE_RANKS
 from firstfault.attribution.rules import conclude
 from firstfault.attribution.verdict import Finding, Verdict
@@ -47,6 +48,7 @@ class Incidents:
         self._holds = Holds(state, roster)
         self._rescues = Rescues(state, roster)
         self._regrouped_at_step: int | None = None
+        self._ruled_at_s = -inf
         self._shared: set[str] = set()  # signatures
         self.waiting_for = ""
         self.blocked: Hold | None = None  # why a plan that is due cannot be made
@@ -55,7 +57,9 @@ class Incidents:
     def begin_lineage(self) -> None:
         self._regrouped_at_step = None
 
-    def on_record(self, record: Record) -> None:
+    def on_record(self, record: Record, now_s: float) -> None:
+        if isinstance(record, records.Ruling):
+            self._ruled_at_s = now_s
         if isinstance(record, records.Regroup):
             self._regrouped_at_step = self._roster.step
 
@@ -158,7 +162,7 @@ class Incidents:
             return records.Ruling(verdict, evidence, closings=planner.closings())
         if rescue := self._rescue(agenda, now, verdict):
             return records.Ruling(verdict, evidence, held=_is_saving(rescue))
-        if why := self._awaits_a_writer(agenda, now):
+        if why := self._awaits_a_writer(agenda, now.mono_s, now):
             return records.Ruling(verdict, evidence, held=why)
         plan = _PAUSED if state.paused else agenda.plan
         if isinstance(plan, Hold):
@@ -190,7 +194,7 @@ class Incidents:
             return None
         if agenda.plan is None:
             return records.Close(Planner(state, agenda.supply, agenda.due).closings())
-        if why := self._awaits_a_writer(agenda, now):
+        if why := self._awaits_a_writer(agenda, self._ruled_at_s, now):
             self.waiting_for, self.awaits_a_writer = why, True
             return None
         plan = _PAUSED if state.paused else agenda.plan
@@ -235,9 +239,11 @@ class Incidents:
             return None
         return self._rescues.wanted(verdicts, agenda.plan, agenda.supply, now.mono_s)
 
-    def _awaits_a_writer(self, agenda: _Agenda, now: Now) -> str:
+    def _awaits_a_writer(self, agenda: _Agenda, ruled_at_s: float, now: Now) -> str:
         if self._state.paused or not (isinstance(plan := agenda.plan, Plan) and plan.escalation):
             return ""
+        if silent := self._supplies.lookouts.awaited(ruled_at_s, now.mono_s):
+            return f"{name_hosts(silent)} may have just saved a checkpoint"
         return self._holds.for_a_writer(agenda.due, agenda.supply, now.mono_s)
 
     def _agenda(self, new: dict[int, Verdict], case: Case | None, now: Now) -> _Agenda:

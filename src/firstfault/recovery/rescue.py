@@ -91,7 +91,8 @@ class Rescues:
 
 def _lacks_replicas(state: JobState, plan: records.Plan | Hold | None, lost: set[int]) -> bool:
     """Whether sound replicas are about to be ended, only because there are too few of them."""
-    if state.paused or state.job.policy.observe_only or not state.has_trained:
+    is_put_off = state.paused and not (state.view.stopping and isinstance(plan, Hold))
+    if is_put_off or state.job.policy.observe_only or not state.has_trained:
         return False
     if isinstance(plan, Hold):
         return state.job.elastic and bool(lost) and not leaves_survivors(state, lost)

@@ -268,7 +268,7 @@ class JobState(Identity):
                 self._close(Closing(incident.number, "ended", ENDED_FIRST), entry.wall_ns)
                 self.hosts.keep_faults(incident, entry.wall_ns)
         asks_a_member = self.running and self.view.rescuer in self.replicas.holders
-        if asks_a_member and (self.paused or not self.is_rescuing):
+        if asks_a_member and ((self.paused and not self.view.stopping) or not self.is_rescuing):
             self._next_view(False)  # the job trains on after all
         if self.hosts.halted:
             self._halt(is_new_view=self.view is not view)

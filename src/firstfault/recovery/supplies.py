@@ -61,12 +61,12 @@ class Supplies:
         self._state, self._roster = state, roster
         self._stranded = StrandedSpares(state, roster)
         self._paths = DeadPaths(roster)
-        self._lookouts = Lookouts(state, roster)
+        self.lookouts = Lookouts(state, roster)
 
     def look(self, doubted: Collection[str], now_s: float) -> list[Send]:
         """Returns the asks that show what a plan could use. `doubted` hosts probe no spare."""
         across = self._paths.look(self._state.hosts.paths, now_s)
-        return self._stranded.look(doubted, now_s) + across + self._lookouts.asks(now_s)
+        return self._stranded.look(doubted, now_s) + across + self.lookouts.asks(now_s)
 
     def why_none(self) -> str:
         """For an operator who sees idle hosts, while a replica waits for one."""

@@ -4,6 +4,7 @@ Only the folder knows of it, and the folder cannot tell when a plan was made. Tw
 checkpoint is from before the plan, with no clock:
 
 - Another host has seen it there. While a writer is silent, other hosts' agents are asked to look.
+  A plan waits for that, unless every writer has been heard since its verdict.
 - Its writers had ended. Each signs its checkpoint, and a plan that follows a reboot lists those
   whose agents have said so. A host that is silent may be running still, so it is not listed.
 """
@@ -18,6 +19,7 @@ from firstfault.recovery.state import JobState
 from firstfault.wire.messages import Ask, Heartbeat
 
 LOOKERS = 3  # at a time, and in turn, since a host may lack the mount
+LOOK_BEATS = 4  # for an ask to go out, and the heartbeat with its answer to come back
 
 
 class Lookouts:
@@ -39,6 +41,16 @@ class Lookouts:
         self._asked_at_s, self._turn = now_s, self._turn + LOOKERS
         turns = range(self._turn, self._turn + min(LOOKERS, len(heard)))
         return [Send(heard[at % len(heard)], Ask(look_in=path)) for at in turns]
+
+    def awaited(self, since_s: float, now_s: float) -> list[str]:
+        """The writers that have been silent since then, and too briefly for any look to be over."""
+        state, roster = self._state, self._roster
+        limit_s = roster.patience_s + LOOK_BEATS * roster.timing.heartbeat_s
+        writers = filter(state.runs_ranks, state.writers) if state.job.elastic else ()
+        silent = [
+            host for host in writers if now_s - since_s < roster.silent_s(host, now_s) < limit_s
+        ]
+        return sorted(silent) if silent and self._path() else []
 
     def _path(self) -> bytes:
         """The ledger learns it with the job's first step, and heartbeats have it before that."""

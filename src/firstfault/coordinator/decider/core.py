@@ -261,7 +261,8 @@ class Decider:
             self.wake_at = min(self.wake_at, due_s)
             return None
         entry = self._bookkeeper.stamped(self._draft, now)
-        return records.encode(replace(entry, step=self._roster.step))
+        outlived = self._investigation.dates.unrecorded(self._roster.outlived, self.state)
+        return records.encode(replace(entry, step=self._roster.step, outlived=outlived))
 
     def request(self, request: Request, request_id: str, actor: str, now: Now) -> None:
         if request_id in self.state.requests:

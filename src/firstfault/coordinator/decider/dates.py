@@ -17,8 +17,10 @@ class Dates:
     def __init__(self) -> None:
         self.sat_out_ns: dict[str, int] = {}  # by host, while a replica sits out for want of it
         self.left_ns: dict[str, int] = {}  # by host, if a plan has ended its ranks
+        self.outlived: dict[str, int] = {}  # those of them that are known to have been heard since
 
     def apply(self, entry: records.Entry, state: JobState, before: View) -> None:
+        self.outlived.update((h, self.left_ns[h]) for h in entry.outlived if h in self.left_ns)
         if isinstance(entry.record, records.SitOut):
             self.sat_out_ns |= dict.fromkeys(entry.record.hosts, entry.wall_ns)
         elif isinstance(entry.record, records.Begin):
@@ -30,6 +32,11 @@ class Dates:
         out = state.replicas.sitting.keys() & set(state.view.healing) if self.sat_out_ns else set()
         for host in [h for h in self.sat_out_ns if out.isdisjoint(state.replicas_on([h]))]:
             del self.sat_out_ns[host]
+
+    def unrecorded(self, outlived: dict[str, int], state: JobState) -> tuple[str, ...]:
+        """For the next entry, so that coordinators which all restart do not follow these hosts."""
+        news = (outlived.items() & self.left_ns.items()) - self.outlived.items()
+        return tuple(sorted(host for host, _ in news if not state.runs_ranks(host)))
 
     def out_s(self, host: str, now: Now) -> float:
         return max(0.0, (now.wall_ns - self.sat_out_ns.get(host, now.wall_ns)) / 1e9)

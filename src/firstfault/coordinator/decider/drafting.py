@@ -20,6 +20,7 @@ from firstfault.coordinator.decider.investigation import GATHER_S, Investigation
 from firstfault.coordinator.decider.stopwatch import Stopwatch
 from firstfault.effects import Now, Send
 from firstfault.evidence.events import Event
+from firstfault.job.hostlist import brief
 from firstfault.job.spec import Job
 from firstfault.observe.roster import Roster
 from firstfault.records import Entry, Record, Request
@@ -96,7 +97,7 @@ class Drafter:
     def on_record(self, entry: Entry, now_s: float) -> None:
         if entry.lost:
             self._fatal_records.forget_after(self._state.slot)
-        self._incidents.on_record(entry.record)
+        self._incidents.on_record(entry.record, now_s)
         self._upkeep.on_record(entry.record, now_s)
         self.forget_recorded_requests()
 
@@ -161,7 +162,15 @@ class Drafter:
             or self._laggards.next_record(now)
             or self._bookkeeper.next_record(now)
             or self._diagnosing.next_record(now)
+            or self._note_of_a_leaver(now)
         )
+
+    def _note_of_a_leaver(self, now: Now) -> Record | None:
+        """Any entry says who outlived a plan. Once one of those falls silent, that cannot wait."""
+        hosts = self._investigation.dates.unrecorded(self._roster.outlived, self._state)
+        if not (hosts and (silent := self._roster.agreed_unheard_s(hosts, now.mono_s))):
+            return None
+        return records.Note("pool", f"{brief(silent)} fell silent after leaving the job")
 
     def _end_without_a_verdict(self, now: Now) -> Record | None:
         if self._incidents.blocked or self._incidents.awaits_a_writer:  # its plan is held

@@ -29,7 +29,8 @@ class Leavers:
 
     def describe(self, unheard_s: dict[str, float], now: Now) -> tuple[Silence, ...]:
         now_s, roster, left_ns = now.mono_s, self._roster, self._dates.left_ns
-        outlived = {host: ns for host, ns in roster.outlived.items() if left_ns.get(host) == ns}
+        told = (*self._dates.outlived.items(), *roster.outlived.items())
+        outlived = {host: ns for host, ns in told if left_ns.get(host) == ns}
         for host in sorted(left_ns.keys() - roster.beats.keys()):  # before it could be heard
             self._left_at_s.setdefault(host, now_s - max(0, now.wall_ns - left_ns[host]) / 1e9)
             if host in outlived:  # by another coordinator's word

@@ -1,0 +1,16 @@
+# A spare that was switched off was named once all coordinators had restarted
+
+**Found by** reading. It is what [an earlier fix](../verdicts/a-spare-that-was-switched-off.md) left.
+
+**How it showed.** A plan moved a sound host out, and it was then switched off. All coordinators restarted, and gave it a verdict and a strike.
+
+**Cause.** Only their memories said that it had been heard after that plan.
+
+**Fix.** The next entry of any kind lists such hosts. That alone failed the test, since no entry came before the restart. So a note is
+recorded if one of them falls silent first. A record after every plan would have cost each swap a slot.
+
+**Test.** `test_a_spare_that_is_switched_off_is_not_named_though_all_coordinators_restart` in `tests/virtual/test_restarts_in_turn.py`, which
+was an expected failure.
+
+**What stays.** The host and all coordinators may die together, before any entry has followed the plan. The ledger is then the same as if the
+host had died just before the plan, when it must be named.
