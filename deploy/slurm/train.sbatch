@@ -17,6 +17,7 @@
 set -euo pipefail
 warned=false reason='' mark=job-$SLURM_JOB_ID.running
 trap 'warned=true' USR1 # at once, since a short job may be warned before it has started
+own=${SLURM_ARRAY_JOB_ID:+${SLURM_ARRAY_JOB_ID}_}${SLURM_ARRAY_TASK_ID:-$SLURM_JOB_ID} # never a whole array
 
 export FIRSTFAULT_CONFIG=${FIRSTFAULT_CONFIG:-/etc/firstfault/firstfault.toml}
 script=(python train.py)
@@ -61,8 +62,11 @@ runs() { # whether that job is this one, and has not ended
   look
   [[ $job == "slurm-$SLURM_JOB_ID" && $condition != ended ]]
 }
+record() { # Slurm's, of a job. The id of an array's last task also shows the others
+  scontrol --all --oneliner show job "$1" 2>&1 | sed "/^JobId=/{/^JobId=$1 /!d}"
+}
 is_superseded() { # Slurm requeued the job while this node was cut off. The new run has the same id
-  [[ $(scontrol show job "$SLURM_JOB_ID" 2>&1) =~ JobState=RUNNING.*[[:space:]]Restarts=([0-9]+) ]] &&
+  [[ $(record "$SLURM_JOB_ID") =~ JobState=RUNNING.*[[:space:]]Restarts=([0-9]+) ]] &&
     ((BASH_REMATCH[1] > ${SLURM_RESTART_COUNT:-0}))
 }
 unmark() { is_superseded || rm -f "$mark"; }
@@ -71,7 +75,7 @@ stop_now() { # as failed, if it was given up
 }
 is_preempted() { # in a grace time, Slurm has ended the steps, and has yet to end this script
   local shown
-  shown=$(SLURM_TIME_FORMAT=%s scontrol show job "$SLURM_JOB_ID" 2>&1) &&
+  shown=$(SLURM_TIME_FORMAT=%s record "$SLURM_JOB_ID") &&
     [[ $shown =~ StartTime=([0-9]+).*[[:space:]]PreemptTime=([0-9]+) ]] &&
     ((BASH_REMATCH[2] >= BASH_REMATCH[1]))
 }
@@ -91,7 +95,7 @@ give_up() {
 }
 is_over() { # whether Slurm says so of this id. A job that it does not show may only be hidden
   local shown
-  if shown=$(scontrol --all show job "$1" 2>&1); then
+  if shown=$(record "$1"); then
     [[ $shown =~ JobState=(BOOT_FAIL|CANCELLED|COMPLETED|DEADLINE|FAILED|NODE_FAIL|OUT_OF_MEMORY|PENDING|PREEMPTED|TIMEOUT) ]]
   else
     [[ $shown == *"Invalid job id"* ]] && shown=$(scontrol show config) &&
@@ -163,11 +167,24 @@ print("" if how.startswith("the job ended (finished)") else how)' "slurm-$SLURM_
 # shellcheck disable=SC2317
 save_in_time() {
   local ends head others
-  read -r ends head others < <(SLURM_TIME_FORMAT=%s squeue --noheader --jobs="$SLURM_JOB_ID" --format='%e %B %N') || true
+  read -r ends head others < <(SLURM_TIME_FORMAT=%s squeue --noheader --jobs="$own" --format='%e %B %N') || true
   if $elastic && [[ $ends =~ ^[0-9]+$ && $others ]] && ((ends - $(date +%s) <= 600)) &&
     ! scontrol show hostnames "$others" | grep -qx "$head" && runs; then
     firstfault stop --yes --wait 0 || true
   fi
+}
+
+# If this script's node is set down while it runs, Slurm kills the script and ends the allocation.
+# shellcheck disable=SC2317
+requeue_if_set_down() {
+  [[ $(record "$SLURM_JOB_ID") =~ [[:space:]]ExitCode=0:9.*BatchHost=([^[:space:]]+) &&
+    $(scontrol show node "${BASH_REMATCH[1]}") == *State=DOWN* ]] || return 0
+  if runs; then
+    firstfault stop --yes --wait 0 --failed="Slurm ended the allocation, whose first node was set down"
+  elif [[ $job && $(say headline) != *"(terminated)"* ]]; then
+    return
+  fi
+  if ((restarts)); then scontrol requeue "$own"; fi
 }
 
 # Slurm kills a node's ranks when its task ends. So the task outlives an agent that crashes, and
@@ -177,7 +194,7 @@ task() {
   # The job trains on if this script's node is lost. Two others then give up the allocation.
   if ((SLURM_NODEID == 1 || SLURM_NODEID == 2)); then
     # Slurm may kill the sleep first at a normal end, which must not cancel a job that finished.
-    { until runs; do sleep 1; done; await_the_end save_in_time; sleep 30 && ! is_preempted && scancel "$SLURM_JOB_ID"; } &
+    { until runs; do sleep 1; done; await_the_end save_in_time; sleep 30 && ! is_preempted && scancel "$own"; } &
     local deputy=$!
   fi
   has_ranks() { grep -qsxz "FIRSTFAULT_SLURM_TASK=$$" /proc/[0-9]*/environ; }
@@ -192,6 +209,7 @@ task() {
       return 1
     fi
   done
+  if [[ ${deputy:-} ]]; then requeue_if_set_down; fi
   while has_ranks; do sleep 0.2; done
 }
 
@@ -201,15 +219,15 @@ if ((${SLURM_RESTART_COUNT:-0} && !restarts)) && [[ -e $mark ]]; then
 fi
 make_way
 if [[ $reason ]]; then give_up "$reason"; fi
-export elastic
-export -f look runs is_preempted await_the_end save_in_time task
+export elastic restarts own
+export -f say look runs record is_preempted await_the_end save_in_time requeue_if_set_down task
 srun --ntasks-per-node=1 --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0 \
   bash -c 'task "$@"' task "${script[@]}" &
 agents=$!
 
 finish() { # after scancel too. A job that is left running would have its hosts blamed for silence
   # A node that shuts down ends this script too, but Slurm then still takes the job to run.
-  if [[ $(scontrol show job "$SLURM_JOB_ID" 2>&1) =~ JobState=([A-Z]+) && ${BASH_REMATCH[1]} != RUNNING ]]; then
+  if [[ $(record "$SLURM_JOB_ID") =~ JobState=([A-Z]+) && ${BASH_REMATCH[1]} != RUNNING ]]; then
     rm -f "$mark"
   fi
   stop_now

@@ -197,6 +197,9 @@ def test_a_cancelled_allocation_stops_its_own_job(url, tmp_path):
     [
         ("slurm-6", "JobState=RUNNING", "none", False),
         ("slurm-6", "JobState=SUSPENDED", "none", False),
+        ("slurm-6", "JobId=6 JobState=RUNNING\nJobId=8 JobState=COMPLETED", "none", False),
+        ("slurm-6", "JobId=8 JobState=COMPLETED\nJobId=6 JobState=RUNNING", "none", False),
+        ("slurm-6", "JobId=8 JobState=COMPLETED\nJobId=6 JobState=FAILED", "none", True),
         ("slurm-6", UNKNOWN, "accounts,jobs", False),
         ("slurm-6", "slurm_load_jobs error: Unable to contact slurm controller", "none", False),
         ("by-hand", UNKNOWN, "none", False),
@@ -216,3 +219,53 @@ def test_a_start_that_is_refused_before_the_agents_are_heard_is_tried_again(url,
     (tmp_path / "refusal").touch()
     assert submit(stage(tmp_path, end=FINISHED, condition="ended")).returncode == 0
     assert (tmp_path / "calls").read_text().count("start") == 2
+
+
+def calls_once_the_script_is_killed(tmp_path, shown, restarts, end=""):
+    """`srun` kills the script, and runs the second node's task, whose agent gives it SIGTERM."""
+    env = stage(tmp_path, **({"condition": "ended", "headline": end} if end else {}))
+    (copy := tmp_path / "train.sbatch").write_text(
+        SCRIPT.read_text().replace("elastic=false", f"elastic={restarts}".lower())
+    )
+    for name, first in {
+        "srun": """until grep -q start calls; do /bin/sleep 0.05; done
+            kill -9 $PPID; cp started.json status.json; : >calls
+            while [ "$1" != bash ]; do shift; done; SLURM_NODEID=1 "$@"; touch over; exit""",
+        "sleep": "exec /bin/sleep 60",
+        "firstfault": """[ $1 = agent ] && kill $PPID && exit
+            [ $1 = start ] && echo start >>calls && exec /bin/sleep 60""",
+        "scontrol": '[ $1 = requeue ] && echo "$@" >>calls',
+    }.items():
+        (tmp_path / name).write_text(f"#!/bin/bash\n{first}\n{PROGRAMS[name]}\n")
+    env["SHOWN"] = f"Requeue=1 ExitCode={shown} BatchHost=gpu01"
+    with subprocess.Popen(["bash", copy], env=env, start_new_session=True) as script:
+        try:
+            until((tmp_path / "over").exists)
+        finally:
+            os.killpg(script.pid, signal.SIGKILL)
+    return (tmp_path / "calls").read_text().splitlines()
+
+
+@pytest.mark.parametrize(
+    ("shown", "restarts", "end", "calls"),
+    [
+        ("0:9 State=DOWN", True, "", ["stop", "requeue"]),
+        ("0:9 State=DOWN", False, "", ["stop"]),
+        ("0:9 State=DOWN", True, "(terminated)", ["requeue"]),
+        ("0:9 State=DOWN", True, "(finished)", []),
+        ("0:9 State=IDLE", True, "", []),
+        ("0:0 State=DOWN", True, "", []),
+    ],
+)
+def test_another_node_requeues_a_job_whose_first_was_set_down(
+    url, tmp_path, shown, restarts, end, calls
+):
+    made = calls_once_the_script_is_killed(tmp_path, shown, restarts, end)
+    assert [line.split()[0] for line in made] == calls
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SIGTERM has ended the ranks")
+def test_a_job_whose_first_node_was_set_down_is_asked_to_save(url, tmp_path):
+    assert "stop --yes --wait 0" in calls_once_the_script_is_killed(
+        tmp_path, "0:9 State=DOWN", True
+    )

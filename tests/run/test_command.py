@@ -67,6 +67,19 @@ def test_a_script_that_always_fails_is_restarted_as_often_as_asked(run, tmp_path
     assert job.told("giving up") and "firstfault resume" not in job.output
 
 
+@needs_torch
+@pytest.mark.job
+def test_a_restart_that_needs_its_suspect_waits_for_that_hosts_tests(run, tmp_path):
+    text = """
+        import os, time
+        if os.environ["TORCHELASTIC_RESTART_COUNT"] == "0":
+            if os.environ["RANK"] == "1":
+                raise RuntimeError("CUDA error: uncorrectable ECC error encountered")
+            time.sleep(600)
+        """
+    assert run("--local-hosts=2", "--max-restarts=1", script(tmp_path, text)).wait() == 0
+
+
 @pytest.mark.job
 def test_a_signal_that_ends_every_rank_is_not_held_against_their_one_host(run, tmp_path):
     job = run("--nproc-per-node=2", script(tmp_path, "import signal\nsignal.raise_signal(14)"))

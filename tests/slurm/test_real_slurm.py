@@ -61,6 +61,16 @@ def test_a_job_that_loses_its_first_node_saves_before_its_time_limit(partition):
     partition.until("it saves", lambda: "(stopped)" in partition.status()["headline"])
 
 
+def test_a_job_whose_first_node_is_set_down_is_requeued_and_resumes(partition):
+    job = partition.submit(steps=200)
+    partition.until("a checkpoint is recorded", lambda: partition.status()["checkpoint_step"])
+    down_s = time.monotonic()
+    partition.slurm("scontrol", "update", "nodename=h0", "state=down", "reason=test")
+    partition.until("the job completes", lambda: partition.state(job) == "COMPLETED")
+    assert min(each.step for each in partition.begun(down_s)) > 0
+    assert (partition.named(), partition.aside()) == ([], {})
+
+
 def test_a_requeued_job_resumes_with_nobody_blamed(partition):
     job = partition.submit(steps=200)
     partition.until("a checkpoint is recorded", lambda: partition.status()["checkpoint_step"])

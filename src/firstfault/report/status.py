@@ -95,7 +95,7 @@ def _condition(state: JobState, live: Live | None) -> Condition:
     moving = _is_moving(state, live)
     blocked = live and live.blocked and state.held() and not state.paused
     if blocked and (moving is False or not state.job.elastic):
-        return "held"
+        return "stalled" if live and _tests_a_holder(state, live) else "held"
     if state.view.stopping:
         return "stopping"
     starting = state.replicas.unproven.issuperset(state.view.members(state.job))
@@ -108,6 +108,15 @@ def _condition(state: JobState, live: Live | None) -> Condition:
     if live and live.quiet_s:
         return "quiet"
     return "degraded" if state.view.healing or state.view.parked or _joining(state) else "training"
+
+
+def _tests_a_holder(state: JobState, live: Live) -> bool:
+    """Whether a suspect that has kept its place is due its tests. A pass lets the job restart."""
+    return any(
+        why.standing == "suspect" and state.hosts.diagnoses.wanted(host) is not None
+        for host, why in state.aside.items()
+        if host in state.places and host not in live.unheard_s
+    )
 
 
 def _is_moving(state: JobState, live: Live | None) -> bool | None:

@@ -283,8 +283,14 @@ class Session:
         if not self._status or self._status.slot != self._state.slot:
             return ""
         unready = set(self._status.spares).difference(self._status.ready_spares)
-        patience_s = SPARE_PATIENCE_S if unready else 0.0
+        patience_s = SPARE_PATIENCE_S if unready or self._may_get_a_host_back() else 0.0
         return self._status.held if time.monotonic() - self._held_at_s >= patience_s else ""
+
+    def _may_get_a_host_back(self) -> bool:
+        """A job reads as held for a moment before a suspect's tests, and after them."""
+        state = self._state
+        is_in_doubt = any(each.verdict.claim == "origin" for each in state.held())
+        return is_in_doubt and state.full_restarts < state.job.policy.max_full_restarts
 
     def _why_stranded(self) -> str:
         """Whether nobody is left who could tell of the job's end."""
