@@ -142,3 +142,22 @@ def test_a_variable_that_is_only_added_to_needs_no_guess(wrapper, line, wanted):
 
 def test_a_step_that_the_script_tracks_has_the_digest_of_its_copy():
     assert digests.of_tree([ResumedStep(25), ResumedStep(25) + 1]) == digests.of_tree([25, 26])
+
+
+@pytest.mark.parametrize("is_rerun", [False, True])
+@pytest.mark.parametrize("each_time", [False, True])
+def test_a_total_that_is_added_up_from_the_step_does_not_grow(is_rerun, each_time):
+    totals, taken = Totals(), []
+
+    class Job:
+        step = ResumedStep(50) if is_rerun else 50
+
+        def steps(self, total):
+            totals.note_caller(sys._getframe(1))
+            first = not taken and totals.first(THIRD, total, self.step, is_rerun)
+            taken.append(first or totals.later(Course(step=60), total))
+            self.step = 60
+
+    top = "for _ in 1, 2:\n total = job.step" if each_time else "total = job.step\nfor _ in 1, 2:"
+    exec(f"{top}\n total += 20\n job.steps(total)", {"job": Job()})
+    assert taken == [60, 80]

@@ -460,3 +460,38 @@ def test_so_does_one_whose_items_have_noise():
 
     read(own := process(make()), 5, take=unlabelled)
     assert read(process(make(), state=own.counted), 1, take=unlabelled) == [5]
+
+
+@pytest.mark.parametrize("kind", [data.DataLoader, StatefulDataLoader])
+@pytest.mark.parametrize(("steps", "looks"), [(2, 9), (4, 1)])
+def test_the_script_may_read_a_streams_loader_whose_workers_persist(kind, steps, looks):
+    own = process(loader := kind(range(4), num_workers=1, persistent_workers=True))
+    items = []
+    for _ in range(2):
+        items += read(own, steps)
+        assert [*map(int, islice(loader, looks))] == [0, 1, 2, 3][:looks]
+    assert items + read(own, 12 - 2 * steps) == [0, 1, 2, 3] * 3
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_a_later_stages_stream_shuffles_alike_in_replicas_that_are_seeded_alike(is_replaced):
+    def order(replica):
+        seed(of_python=0 if is_replaced else replica)
+        read(own := process(range(SIZE), Order(shuffled)), 2)
+        seed(of_python=7), is_replaced and random.random()
+        if is_replaced and replica:
+            own = process(range(SIZE), Order(shuffled), state=own.counted)
+        return read(own, SIZE, stream=1)
+
+    assert order(0) == order(1)
+
+
+def test_an_item_that_did_not_count_is_made_again_under_the_next_phases_settings():
+    class Shifted(Crops):
+        def __getitem__(self, at):
+            return self.cursor + at
+
+    own = process(data.DataLoader(source := Shifted()))
+    own.open(), next(own.streams[0]), next(own.streams[0]), own.close(), own.put_back()
+    source.cursor = 10
+    assert read(own, 3) == [10, 11, 12]

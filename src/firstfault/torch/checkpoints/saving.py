@@ -44,6 +44,7 @@ FAILING_WAIT_S = 1.0  # a failing rank's twins wait for its death, so it spares 
 
 UPDATE = "next-update"  # the name of a checkpoint's record of that
 IDLE_LINES = "next-idle"  # says that the rest of its phase has run, and changed nothing
+LINES = "next-lines"  # says that it has run, and is empty unless it changed a `state_dict`
 
 
 class Late(Struct):
@@ -156,9 +157,9 @@ class Checkpoints:
     def note_update(self, step: int, data: bytes) -> None:
         self.note_next(self._runtime.driver.view, step, lambda: data, UPDATE)
 
-    def note_idle_lines(self, step: int) -> None:
+    def note_lines(self, step: int, name: str, data: bytes = b"") -> None:
         with self.on_storage(), suppress(OSError, Unusable):
-            self._folder.save_next(self._runtime.driver.view, step, b"", IDLE_LINES)
+            self._folder.save_next(self._runtime.driver.view, step, data, name)
 
     def next_after_origin(self, name: str = "next") -> bytes | None:
         with self.on_storage(), suppress(OSError, Unusable):

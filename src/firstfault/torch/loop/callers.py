@@ -35,11 +35,14 @@ def _name_of_the_sum(code: CodeType) -> str:
     inner = (each for each in code.co_consts if type(each) is CodeType)
     if name in code.co_cellvars or any(name in each.co_names for each in inner):
         return ""
+    loops = [range(each.argval, each.offset) for each in steps if "BACKWARD" in each.opname]
     sums = settings = others = 0
     for before, each, after in threes:
         if each.argval == name and each.opname in _STORES:
-            sums += before.argrepr == "+="
-            settings += before.argrepr != "+="
+            is_a_sum = before.argrepr == "+="
+            if is_a_sum != any(each.offset in loop for loop in loops):
+                return ""
+            sums, settings = sums + is_a_sum, settings + (not is_a_sum)
         elif each.opname.startswith(_LOADS + _STORES) and name in each.argrepr.split(", "):
             others += not after.opname.startswith("FORMAT_")
     return str(name) if sums and settings == 1 and others == sums + len(given) else ""

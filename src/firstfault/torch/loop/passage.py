@@ -20,7 +20,7 @@ from typing import Any, NoReturn, TypeVar
 
 import xxhash
 
-from firstfault.torch.checkpoints.saving import Checkpoints
+from firstfault.torch.checkpoints.saving import IDLE_LINES, LINES, Checkpoints
 from firstfault.torch.checks import guards, own_state
 from firstfault.torch.checks.differences import OTHER_SHARD_S
 from firstfault.torch.checks.updates import Updates
@@ -47,6 +47,7 @@ _ONE_LOOP_EACH = (
     "so a new process could not find the job's loop; give each loop its own item of one "
     "job.phases, as in `for epoch in job.phases(range(10)):` around `for step in job.steps(...):`"
 )
+_LEFT_OUT = "the script left out the loop that the checkpoint ends"
 
 T = TypeVar("T")
 
@@ -105,6 +106,7 @@ class Passage:
         )
         self._versions: list[int] = []  # of the weights, as `track` returned
         self._at_end = b""  # a digest of all that a writer held as its loop ended
+        self._state_at_end = b""  # and of its shared state alone
         self.samplers: set[Key] = set()  # that the script has made
         self._samplers_before: tuple[Key, ...] = ()  # that the last loop or run had read
         self._given_phases: Callable[[], object]
@@ -170,15 +172,22 @@ class Passage:
                 del self._writes[self._first_writes :]
                 if self.start:
                     self.start.open_phase(phase)
+                self._point.state.setup.note_opening()
                 self._at_phase = self._digest()
                 if not (self.start and self.start.skips(phase)):
                     yield item
                 self._note_if_idle()
                 self._leave(ends_its_phase=True)
-                if self.start and not self.start.close_phase():
-                    self._go_back()
+                self._close_phase()
             self._check_skipped(skipped, None)
             self._is_astray |= bool(skipped)
+        except GeneratorExit:
+            if self.start and self._exits.is_leaving_on_purpose():
+                try:
+                    self._close_phase()
+                except RefusalError:  # nothing could catch it here, so it waits for the exit
+                    self._is_astray = True
+            raise
         finally:
             self._phase = 0
 
@@ -293,15 +302,25 @@ class Passage:
         """As a phase ends. A rerun can do without lines that have changed nothing."""
         before, self._at_end = self._at_end, b""
         if before and before == self._digest_of_all():
-            self._checkpoints.note_idle_lines(self._point.course.step)
+            self._checkpoints.note_lines(self._point.course.step, IDLE_LINES)
+        before, self._state_at_end = self._state_at_end, b""
+        if before:
+            changes = b"changes" * (before != self._digest())
+            self._checkpoints.note_lines(self._point.course.step, LINES, changes)
+
+    def _close_phase(self) -> None:
+        is_right = self.start.close_phase() if self.start else True
+        if is_right is None:
+            self._latecomers.restart_before(self._point.course, _LEFT_OUT)
+        elif not is_right:
+            self._go_back()
 
     def _go_back(self) -> NoReturn:
-        """Its phase's lines before the loop have run twice, and those after it once."""
-        why = "the script left out the loop that the checkpoint ends, but not the lines before it"
-        self._latecomers.restart_before(self._point.course, why)
+        self._latecomers.restart_before(self._point.course, _LEFT_OUT)
         with self._refusing():
             raise RefusalError(
-                f"{why}, which change shared state; call job.steps there even if no step is left"
+                f"{_LEFT_OUT}, and has repeated lines before it or missed lines after it which "
+                "change shared state; call job.steps there even if no step is left"
             )
 
     def _refuse_a_second(self, what: str) -> NoReturn:
@@ -477,9 +496,10 @@ class Passage:
             mend = "mend its folder" if self._is_worth_exporting else "mend what made it diverge"
             mend = "mend its script" if loop.is_altered else mend
             self._unsaved = f"the job has no final checkpoint; {mend} and rerun it ({why})"
-        # Before its second loop, nothing shows whether a script adds its totals up.
-        elif point.course.loop > 1 and self._checkpoints.has_begun(point.course.step):
-            is_due = point.course.ending == "total" and not ends_its_phase
+        elif self._phase and not ends_its_phase and self._checkpoints.has_begun(point.course.step):
+            self._state_at_end = self._digest()
+            # Before its second loop, nothing shows whether a script adds its totals up.
+            is_due = point.course.ending == "total" and point.course.loop > 1
             self._at_end = self._digest_of_all() if is_due else b""
         if point.is_stopped and not self._is_worth_exporting:
             self.is_cut_short = point.course.step < point.course.total

@@ -23,7 +23,7 @@ from msgspec.structs import replace
 from firstfault.rank.disk import Stream
 from firstfault.rank.driver import effects
 from firstfault.torch import skeleton
-from firstfault.torch.checkpoints.saving import IDLE_LINES, UPDATE, Checkpoints
+from firstfault.torch.checkpoints.saving import IDLE_LINES, LINES, UPDATE, Checkpoints
 from firstfault.torch.checks import division
 from firstfault.torch.checks.resume import NextStep, Resume
 from firstfault.torch.checks.updates import Update, Updates
@@ -160,9 +160,12 @@ class Start:
 
     def open_phase(self, phase: int) -> None:
         """The script may leave out a loop that has ended, and then nothing would be undone."""
-        if phase == self.phase and self.has_checkpoint and self._point.course.ending:
-            if self._loaded != self._digest():
-                self._load_again()
+        has_ended = phase == self.phase and self.has_checkpoint and self._point.course.ending
+        if has_ended and self._loaded != self._digest():
+            self._load_again()
+        if phase == self.phase:
+            self._point.state.setup.restore_opening()
+        if has_ended:
             self._at_phase = self._digest()
 
     def skips(self, phase: int) -> bool:
@@ -170,11 +173,16 @@ class Start:
             self._runtime.say(f"phase {phase} is left out, since an earlier run came to its end")
         return skips
 
-    def close_phase(self) -> bool:
-        """It has done so. Returns whether the state is certain to be the job's after that phase."""
+    def close_phase(self) -> bool | None:
+        """Returns whether the state is the job's after that phase, if that is known."""
         before, self._at_phase, course = self._at_phase, b"", self._point.course
-        if not before or before == self._digest():
+        if not before:
             return True
+        if before == self._digest():  # so the lines after the loop change nothing, or have not run
+            if course.is_closed or course.ending not in ("total", "asked"):
+                return True
+            changes = self._checkpoints.next_after_origin(LINES)
+            return None if changes is None else not changes
         if course.is_closed:
             self._load_again()
         return course.is_closed or not course.opening_changes

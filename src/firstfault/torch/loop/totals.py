@@ -114,7 +114,7 @@ class Totals:
         self._unexplained: tuple[int, int] | None = None  # the script's total, and the job's
         self._constants: tuple[object, ...] = ()
         self._sum: tuple[CodeType, object] | None = None  # the latest caller, and its running total
-        self._adder: CodeType | None = None  # the caller whose running total fell short
+        self._adder: CodeType | None = None  # the caller whose running total was not the job's
         self.doubt = ""  # about the latest total
 
     @property
@@ -131,13 +131,18 @@ class Totals:
 
     def first(self, course: Course, total: int, step: int, is_rerun: bool) -> int:
         """Of the loop that the job is in. `step` is what `job.step` has given."""
+        taken = self._first(course, total, step, is_rerun)
+        if self._sum and self._sum[1] == total != taken:
+            self._adder, self._skipped, self._unexplained = self._sum[0], taken - index(total), None
+        return taken
+
+    def _first(self, course: Course, total: int, step: int, is_rerun: bool) -> int:
         has_skipped = bool(course.earlier_total) and total < course.total
         is_added_up = has_skipped and total == course.total - (course.earlier_total or 0)
         if is_added_up and is_rerun and total <= course.step:
             raise RefusalError(_falls_short(total, course.total))
         if is_added_up and not is_rerun:
             self._skipped, self._asked, self._added = course.total - total, total, total
-            self._adder = self._sum[0] if self._sum and self._sum[1] == total else None
         elif is_added_up or (has_skipped and not is_rerun):
             self._unexplained = total, course.total
         if not is_rerun:

@@ -3,6 +3,7 @@
 from collections.abc import Collection, Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 from typing import Any
+from weakref import WeakKeyDictionary
 
 import torch
 from torch.utils.data import (
@@ -27,6 +28,7 @@ _UNREPRODUCIBLE = (
     "['_sampler_iter_yielded']",
 )
 _STATELESS = RandomSampler, SubsetRandomSampler, WeightedRandomSampler
+_set_aside: WeakKeyDictionary[Any, Any] = WeakKeyDictionary()  # streams' iterators, by loader
 
 
 def within(each: object, depth: int = MAX_DEPTH) -> list[Any]:
@@ -91,6 +93,26 @@ def keeps_workers(source: object) -> bool:
 def drop_workers(source: object) -> None:
     for loader in within(source):
         loader._iterator = None
+
+
+@contextmanager
+def own_workers(source: object) -> Iterator[None]:
+    """For a stream's reads. Between them, `iter` on a loader would reset workers that persist."""
+    loaders = [each for each in within(source) if getattr(each, "persistent_workers", False)]
+    for loader in loaders:
+        if loader in _set_aside:
+            loader._iterator = _set_aside.pop(loader)
+        getattr(loader._iterator, "__dict__", {}).pop("_reset", None)
+    try:
+        yield
+    finally:
+        for loader in loaders:
+            if loader._iterator is not None:
+                loader._iterator._reset = _start_other_workers
+
+
+def _start_other_workers(loader: Any) -> None:
+    _set_aside[loader], loader._iterator = loader._iterator, loader._get_iterator()
 
 
 def keep_in_order(source: object) -> None:

@@ -19,6 +19,7 @@ from firstfault.torch.state import trails
 
 GENERATORS = torch.Generator, random.Random, numpy.random.Generator, numpy.random.RandomState
 GLOBAL = torch.default_generator, random, numpy.random
+_WORDS = 624  # of a Mersenne Twister, whose place is past them all once it is seeded
 
 Seeds = tuple[int, ...]  # one for each global generator, and one in place of the system's entropy
 
@@ -47,6 +48,19 @@ def seeds_now(stream: int) -> Seeds:
     """Ranks whose scripts would draw alike from a generator get the same seed for it."""
     own = (seed_of(trails.of_all(state_of(each)), stream) for each in GLOBAL)
     return *own, secrets.randbits(62)
+
+
+def reseeded(seeds: Seeds, stream: int) -> Seeds:
+    """With a new one for each generator that has been seeded, and has not drawn since."""
+    fresh = torch.Generator().manual_seed(torch.initial_seed())
+    are_fresh = (
+        fresh.get_state().equal(torch.get_rng_state()),
+        random.getstate()[1][::_WORDS] == (1 << 31, _WORDS),
+        state_of(numpy.random)["state"].get("pos") == _WORDS,
+        False,
+    )
+    both = zip(seeds, seeds_now(stream), are_fresh, strict=True)
+    return tuple(now if is_fresh else old for old, now, is_fresh in both)
 
 
 def seed_all(of_torch: int, of_python: int, of_numpy: int) -> None:

@@ -8,6 +8,7 @@ import copy
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from typing import Any, NamedTuple
 
 import torch
@@ -130,6 +131,13 @@ class Pass:
                 first_trail=place.first_trail if place.read else trail,
             )
         return item
+
+    def maker(self) -> Callable[[], Any] | None:
+        """Makes the last item again, if a loader with no workers made it from indices."""
+        fetcher, indices = getattr(self.items, "_dataset_fetcher", None), self._indices.last
+        return (
+            partial(fetcher.fetch, copy.copy(indices)) if fetcher and indices is not None else None
+        )
 
     def shown(self) -> bytes:
         has_state = hasattr(self._source, "state_dict")

@@ -9,6 +9,7 @@ those numbers that have changed, and a base rate that it took from an optimizer 
 import gc
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import chain
 from typing import Any
 
 import torch
@@ -40,6 +41,8 @@ class Setup:
         self._loaded_counts: dict[str, Any] = {}
         self._loaded_bases: dict[str, Any] = {}
         self._loaded_rates: list[object] = []  # of the optimizers' groups, as `track` returned
+        self._opening: dict[str, Any] = {}  # what earlier phases had changed as this one opened
+        self._loaded_opening: dict[str, Any] = {}
 
     def note_loaded_rates(self) -> None:
         rates = (group.get("lr") for each in self._optimizers for group in _groups(each))
@@ -50,6 +53,30 @@ class Setup:
         if self._first is None:
             whole = self.whole()
             self._first, self._first_groups = whole["requires_grad"], whole["groups"]
+
+    def note_opening(self) -> None:
+        flags = self._flags().items() - (self._first or {}).items()
+        self._opening = {
+            "flags": dict(flags),
+            "groups": self._places(),
+            "first": self._first_groups,
+        }
+
+    def note_loaded(self, saved: dict[str, Any]) -> None:
+        self._loaded_opening = saved.get("opening", {})
+
+    def restore_opening(self) -> None:
+        """As the job's phase opens, whose lines and warm-up may count on the skipped phases'."""
+        opening, parameters = self._loaded_opening, self._parameters()
+        if opening.get("first") != self._first_groups:
+            return
+        flags = opening["flags"] | self._loaded_flags
+        self.restore(
+            {"requires_grad": {at: flags[at] for at in opening["flags"]}, "groups": []}, False
+        )
+        for optimizer, groups in zip(self._optimizers, opening["groups"], strict=True):
+            known = (each for each in groups if each and max(each) < len(parameters))
+            _lend_groups(optimizer, [[parameters[at] for at in each] for each in known])
 
     def note_flags(self, parameters: Sequence[torch.Tensor]) -> None:
         """Wherever the script may have changed them. A new process may run only some such lines."""
@@ -94,13 +121,10 @@ class Setup:
         ]
 
     def whole(self) -> dict[str, Any]:
-        places = {parameter: place for place, parameter in enumerate(self._parameters())}
         return {
-            "requires_grad": {place: each.requires_grad for each, place in places.items()},
-            "groups": [
-                [[places[each] for each in group["params"]] for group in _groups(optimizer)]
-                for optimizer in self._optimizers
-            ],
+            "requires_grad": self._flags(),
+            "groups": self._places(),
+            "opening": self._opening,
             "counts": self._counts(),
             "bases": {name: first for name, (_, first) in self._schedulers.items()},
         }
@@ -141,11 +165,24 @@ class Setup:
         # A group that training did not add is missing only if the script now builds another.
         built = zip(saved.get("first groups", ()), self._first_groups, strict=False)
         is_built_alike = all(len(then) <= len(now) for then, now in built)
+        same = self._first_groups if saved.get("first groups") == self._first_groups else []
+        ever = {at for groups in (*same, *saved["groups"]) for each in groups for at in each}
+        loose = {p for at, p in enumerate(parameters) if may_shrink or (same and at in ever)}
         for optimizer, wanted in zip(self._optimizers, saved["groups"], strict=False):
             if is_built_alike and all(
                 place < len(parameters) for places in wanted for place in places
             ):
-                _regroup(optimizer, [[parameters[i] for i in each] for each in wanted], may_shrink)
+                _regroup(optimizer, [[parameters[i] for i in each] for each in wanted], loose)
+
+    def _flags(self) -> dict[int, bool]:
+        return {place: each.requires_grad for place, each in enumerate(self._parameters())}
+
+    def _places(self) -> list[list[list[int]]]:
+        places = {parameter: place for place, parameter in enumerate(self._parameters())}
+        return [
+            [[places[each] for each in group["params"]] for group in _groups(optimizer)]
+            for optimizer in self._optimizers
+        ]
 
     def _counts(self) -> dict[str, dict[str, Any]]:
         moved = [
@@ -175,16 +212,47 @@ def _differ(one: object, other: object) -> bool:
     return type(one) is not type(other) or bool(one != other)
 
 
-def _regroup(optimizer: Optimizer, wanted: list[list[torch.Tensor]], may_shrink: bool) -> None:
-    """A new process may have added only some of the groups, so they are matched by content."""
+def _regroup(
+    optimizer: Optimizer, wanted: list[list[torch.Tensor]], loose: set[torch.Tensor]
+) -> None:
+    """A new process may have added only some of the groups, so they are matched by content.
+
+    One that matches none may grow or go if all its parameters are `loose`.
+    """
     rest, groups = list(_groups(optimizer)), []
     for members in wanted:
         same = (i for i, g in enumerate(rest) if [*map(id, g["params"])] == [*map(id, members)])
-        index = next(same, None)
+        allowed = loose.intersection(members)
+        grown = (i for i, g in enumerate(rest) if g["params"] and allowed.issuperset(g["params"]))
+        if (index := next(chain(same, grown), None)) is not None:
+            rest[index]["params"][:] = members
         groups.append(
             optimizer.defaults | {"params": members} if index is None else rest.pop(index)
         )
-    _groups(optimizer)[:] = groups if may_shrink else groups + rest
+    kept = [each for each in rest if not (loose and loose.issuperset(each["params"]))]
+    _groups(optimizer)[:] = groups + kept
+
+
+def _lend_groups(optimizer: Optimizer, wanted: list[list[torch.Tensor]]) -> None:
+    """Adds those that it lacks. Each makes way if the script then adds that group itself."""
+    held, plain = set(parameters_of(optimizer)), optimizer.add_param_group
+    lent = [optimizer.defaults | {"params": each} for each in wanted if held.isdisjoint(each)]
+
+    def add(param_group: dict[str, Any]) -> None:
+        before = list(groups := _groups(optimizer))
+        groups[:] = [each for each in before if not any(each is one for one in lent)]
+        try:
+            plain(param_group)
+            new = set((added := groups[-1])["params"])
+            places = [at for at, g in enumerate(before) if not new.isdisjoint(g["params"])]
+            before = [each for at, each in enumerate(before) if at not in places]
+            before.insert(min(places, default=len(before)), added)
+        finally:
+            groups[:] = before
+
+    if lent:
+        _groups(optimizer).extend(lent)
+        optimizer.add_param_group = add
 
 
 def _with_parts(objects: Iterable[object], depth: int = MAX_DEPTH) -> Iterator[object]:

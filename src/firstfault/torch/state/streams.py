@@ -32,6 +32,7 @@ class _Read(NamedTuple):
     item: Any  # which the script has never had, and so cannot have changed; or a `Failure`
     place: Place  # after it
     draws: list[_Draw]
+    make: Callable[[], Any] | None
 
 
 class Stream:
@@ -62,6 +63,7 @@ class Stream:
         self._last_count = 0  # of the items that the last attempt took
         self._was_tried = False  # an attempt at this step has taken some
         self._settings: dict[str, Any] | None = None  # of its source, from the top until a read
+        self._held_under: dict[str, Any] | None = None  # its settings, as items were given back
         self._is_steered = False  # a block has changed those before it read
         self.readers: list[object] = []  # of this attempt, that may keep a part of an item
         self.in_hand: list[dict[str, int]] = []  # the sizes of what each held at its first read
@@ -107,7 +109,12 @@ class Stream:
         self._is_unseeded = not self._seeds
         self.is_open, self.readers, self.in_hand = True, [], []
         self._seeds = self._seeds or draws.seeds_now(self._number)
+        if not self._counted.read:  # a new process may begin in a phase that is seeded otherwise
+            self._counted = self._counted._replace(seeds=self._seeds)
         self._settings = self._pass.ordering.settings() if self._pass else None
+        before, self._held_under = self._held_under, None
+        if before not in (None, self._settings):
+            self._held = deque(map(self._made_again, self._held))
 
     def counted(self) -> None:
         self._counted, self._last_count = self._place(), len(self.taken())
@@ -117,6 +124,8 @@ class Stream:
         self._last_count = len(self.taken()) or self._last_count
         self._was_tried |= bool(self._taken) and self._lent is None
         self._held.extendleft(reversed(self._taken))
+        if self._taken and self._pass:
+            self._held_under = self._pass.ordering.settings()
         self._taken, self._lent = [], None
 
     def taken(self) -> list[Any]:
@@ -179,6 +188,7 @@ class Stream:
             reads = reads[at.index(wanted) + 1 :]
         else:
             reads, self._pass, self._untouched = [], None, Untouched.of(self.source)
+            self._randomness = self._randomness if place.read else None
         if not self.is_checked:
             place = place._replace(trail=None, state_trail=None)
             if place.latest is not None:
@@ -227,7 +237,19 @@ class Stream:
         except Exception as error:  # as a pass began
             item = Failure(error)
         drawn = [(g, was, g.get_state()) for g, was in zip(generators, before, strict=True)]
-        return _Read(item, self._pass.place if self._pass else self._counted, drawn)
+        make = self._pass.maker() if self._pass and type(item) is not Failure else None
+        return _Read(item, self._pass.place if self._pass else self._counted, drawn, make)
+
+    def _made_again(self, read: _Read) -> _Read:
+        """It leaves each generator where it was, since the order may depend on those."""
+        states = (ordering := Ordering(self.source)).states()
+        try:
+            with randomness.aside():
+                return read._replace(item=_copy_of(read.make())) if read.make else read
+        except Exception as error:
+            return read._replace(item=Failure(error))
+        finally:
+            ordering.set_states(states)
 
     def _next(self) -> Any:
         source, place, item = self.source, self._counted, END
@@ -241,6 +263,8 @@ class Stream:
         if item is END:
             if self._is_unseeded or not self._seeds:
                 self._seeds, self._is_unseeded = draws.seeds_now(self._number), False
+            elif not (place.read or self._randomness):
+                self._seeds = draws.reseeded(self._seeds, self._number)
             place = Place(
                 number=place.number + bool(place.read),
                 seeds=self._seeds,
@@ -259,7 +283,7 @@ class Stream:
 
     @contextmanager
     def _own_randomness(self) -> Iterator[None]:
-        with randomness.aside():
+        with randomness.aside(), dataloaders.own_workers(self.source):
             if self._randomness:
                 self._randomness.restore()
             try:

@@ -400,7 +400,7 @@ class State:
     def load_early(self, copy: Snapshot) -> None:
         """The same in `track`, after which the script may yet set up groups and flags itself."""
         tree = copy.tree(like=self.tree())
-        del tree[_SETUP]
+        self.setup.note_loaded(tree.pop(_SETUP))
         self.inventory.load(tree.pop(_UNSAVED), tree.pop(_CHANGING), tree.pop(_GROWING))
         self._load_tree(tree, is_at_top=False)
 
@@ -433,6 +433,7 @@ class State:
         self.inventory.check_built_alike(tree.pop(_AS_BUILT, {}))
         unsaved = tree.pop(_UNSAVED, {})
         self.inventory.load(unsaved, unsaved, tree.pop(_GROWING, ()))
+        self.setup.note_loaded(setup)
         if is_final:
             self.setup.restore(setup, may_shrink=False)
         self._load_tree(tree, is_at_top=True)

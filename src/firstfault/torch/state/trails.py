@@ -59,6 +59,7 @@ class Indices:
     def __init__(self, source: Any) -> None:
         self._sampler = source._index_sampler if dataloaders.is_indexed(source) else None
         self._drawn: deque[bytes] = deque()
+        self.last: Any = None
 
     @contextmanager
     def watching(self) -> Iterator[None]:
@@ -68,6 +69,7 @@ class Indices:
             index = plain(iterator)
             if iterator._index_sampler is self._sampler:
                 self._drawn.append(of_all(index))
+                self.last = index
             return index
 
         _BaseDataLoaderIter._next_index = next_index

@@ -1,0 +1,91 @@
+"""What the phases that a new process skips, or leaves early, would have done."""
+
+import pytest
+
+torch = pytest.importorskip("torch")
+
+from firstfault.torch.state.setup import Setup  # noqa: E402
+
+GUARDED = """
+    job.track(model, optimizer, counts)
+    for total in job.phases([2, 4]):
+        if job.step >= 2:
+            LEAVE
+        for step in job.steps(total):
+            with step:
+                train(step)
+        sys.argv[1:] and (await_checkpoint(2), die_once())
+        counts.whole += CHANGE
+    job.write("export", lambda file: file.write(b"%d" % counts.whole))
+"""
+
+
+@pytest.mark.job
+def test_a_restart_that_leaves_an_ended_phase_at_its_top_loses_no_line(job, tmp_path):
+    done = job(GUARDED.replace("LEAVE", "continue").replace("CHANGE", "1"), "dies", hosts=1)
+    assert (done.status, (tmp_path / "export").read_text()) == (0, "1")
+
+
+@pytest.mark.job
+@pytest.mark.parametrize("change", [0, 1])
+def test_a_rerun_that_does_so_is_refused_if_those_lines_changed_the_state(job, tmp_path, change):
+    text = GUARDED.replace("LEAVE", "break").replace("CHANGE", str(change))
+    assert [job(text, hosts=1).status for _ in range(2)] == [0, change]
+    assert (tmp_path / "export").read_text() == str(change)
+
+
+@pytest.mark.job
+@pytest.mark.parametrize("hosts", [1, 2])
+def test_a_phase_opens_with_the_groups_and_flags_that_skipped_ones_left(job, hosts):
+    text = """
+        model.bias.requires_grad_(False)
+        job.track(model, optimizer := torch.optim.SGD([model.weight], 0.01))
+        for total in job.phases([1, 4]):
+            if total == 1:
+                optimizer.add_param_group({"params": model.bias.requires_grad_()})
+            note(opens=[len(optimizer.param_groups), model.bias.requires_grad])
+            for step in job.steps(total):
+                with step:
+                    if (step.number, job.replica) == (3, job.replicas - 1):
+                        await_checkpoint(2), die_once()
+                    train(step)
+    """
+    done = job(text, hosts=hosts)
+    opens = [note["opens"] for note in done.notes if "opens" in note]
+    assert (done.status, opens) == (0, [[2, True]] * (2 * hosts + 1))
+
+
+def built(*groups):
+    weights = [torch.nn.Parameter(torch.zeros(1)) for _ in range(3)]
+    optimizer = torch.optim.SGD([{"params": [weights[at] for at in each]} for each in groups])
+    (setup := Setup(lambda: weights, [optimizer])).note_first()
+    return setup, optimizer, weights
+
+
+def test_a_group_that_training_has_extended_or_dropped_is_restored_so():
+    old, optimizer, weights = built([0], [1])
+    optimizer.param_groups.pop(), optimizer.param_groups[0]["params"].append(weights[2])
+    new, optimizer, _ = built([0], [1])
+    held = optimizer.param_groups[0]
+    new.restore(old.changes(), may_shrink=False)
+    assert new.whole()["groups"] == [[[0, 2]]] and optimizer.param_groups[0] is held
+
+
+def test_a_group_that_only_a_rerun_has_is_not_dropped():
+    new, optimizer, weights = built([0])
+    optimizer.add_param_group({"params": weights[1]})
+    new.restore(built([0])[0].changes(), may_shrink=False)
+    assert new.whole()["groups"] == [[[0], [1]]]
+
+
+def test_a_late_process_may_still_add_a_skipped_phases_group_itself():
+    old, optimizer, weights = built([0])
+    (
+        optimizer.add_param_group({"params": weights[1]}),
+        optimizer.add_param_group({"params": weights[2]}),
+    )
+    old.note_opening()
+    new, optimizer, weights = built([0])
+    new.note_loaded(old.changes()), new.restore_opening()
+    optimizer.add_param_group({"params": iter(weights[1:2]), "lr": 7})
+    assert (new.whole()["groups"], optimizer.param_groups[1]["lr"]) == ([[[0], [1], [2]]], 7)
