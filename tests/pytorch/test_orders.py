@@ -486,12 +486,19 @@ def test_a_later_stages_stream_shuffles_alike_in_replicas_that_are_seeded_alike(
     assert order(0) == order(1)
 
 
-def test_an_item_that_did_not_count_is_made_again_under_the_next_phases_settings():
+ITERABLE = pytest.param(
+    lambda source: Order(lambda _: (source[at] for at in range(3))),
+    marks=pytest.mark.xfail(strict=True, reason="it cannot make an item twice"),
+)
+
+
+@pytest.mark.parametrize("loader", [data.DataLoader, ITERABLE])
+def test_an_item_that_did_not_count_is_made_again_under_the_next_phases_settings(loader):
     class Shifted(Crops):
         def __getitem__(self, at):
             return self.cursor + at
 
-    own = process(data.DataLoader(source := Shifted()))
+    own = process(loader(source := Shifted()))
     own.open(), next(own.streams[0]), next(own.streams[0]), own.close(), own.put_back()
     source.cursor = 10
     assert read(own, 3) == [10, 11, 12]

@@ -35,6 +35,13 @@ def test_a_rerun_that_does_so_is_refused_if_those_lines_changed_the_state(job, t
 
 
 @pytest.mark.job
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no run has shown what they change")
+def test_so_is_one_whose_earlier_run_died_in_those_lines(job, tmp_path):
+    text = GUARDED.replace("LEAVE", "break").replace("CHANGE", "1")
+    assert [job(text, "dies", hosts=1, flags=["--max-restarts=0"]).status for _ in "12"] == [1, 1]
+
+
+@pytest.mark.job
 @pytest.mark.parametrize("hosts", [1, 2])
 def test_a_phase_opens_with_the_groups_and_flags_that_skipped_ones_left(job, hosts):
     text = """
