@@ -185,7 +185,8 @@ class Passage:
             if self.start and self._exits.is_leaving_on_purpose():
                 try:
                     self._close_phase()
-                except RefusalError:  # nothing could catch it here, so it waits for the exit
+                except RefusalError as late:  # nothing could catch it, so it waits for the exit
+                    traceback.print_exception(late, limit=0)
                     self._is_astray = True
             raise
         finally:
