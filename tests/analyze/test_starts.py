@@ -3,8 +3,8 @@
 import pytest
 
 from firstfault.analyze.report import analyze
-from tests.analyze.additions import ECC, an_earlier_preemption, with_addition
-from tests.analyze.collected import HOSTS, reset, timed_out, torchrun
+from tests.analyze.additions import ECC, an_earlier_launch, an_earlier_preemption, with_addition
+from tests.analyze.collected import HOSTS, raised, reset, timed_out, torchrun
 from tests.analyze.outright import LAYOUTS, score
 from tests.analyze.test_collected import saved
 from tests.analyze.test_innocents import BROKEN, at_hour, judged
@@ -68,3 +68,19 @@ def test_a_second_launcher_on_a_host_does_not_replace_the_one_that_failed_first(
     files = {f"{BROKEN}/a.log": dies("KeyError: 1"), f"{BROKEN}/b.log": timed_out(0, 1)}
     files[f"{BROKEN}/b.log"] += torchrun(0, 0, -6, host=BROKEN)
     assert not analyze(saved(tmp_path, files)).skipped
+
+
+@pytest.mark.parametrize("is_a_chain", [True, False])
+def test_an_arrays_tasks_are_runs_of_their_own_if_a_rank_speaks_in_two(tmp_path, is_a_chain):
+    """Otherwise they are the nodes of one job."""
+    files = {
+        "slurm-500_9.out": raised(ECC, 0),
+        "slurm-500_10.out": reset(0) + raised("KeyError: 1", 1) if is_a_chain else reset(1),
+    }
+    assert analyze(saved(tmp_path, files)).verdict.ranks == ((1,) if is_a_chain else (0,))
+
+
+def test_a_host_that_raised_is_a_candidate_though_no_line_settles_its_ranks(tmp_path):
+    job = with_addition("a_restart_moves_ranks_and_appends", an_earlier_launch, 6)
+    verdict = analyze(job.write(tmp_path)).verdict
+    assert verdict.outcome == "ambiguous" and job.culprits <= set(verdict.hosts) < set(job.hosts)

@@ -1,6 +1,7 @@
 """`firstfault run --rehearse` finds out in a few steps whether a script survives faults."""
 
 import os
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -248,3 +249,26 @@ def test_a_rehearsal_puts_back_what_another_program_has_replaced(run, tmp_path, 
     path = script(tmp_path, f'import os; os.system("echo rehearsed > {name}")')
     run("--elastic", "--rehearse", "--local-hosts=2", path, cwd=tmp_path).wait()
     assert (tmp_path / "export").read_text() == "real"
+
+
+@pytest.mark.parametrize(("stuck", "other"), [("a", "b"), ("b", "a")])
+def test_a_file_is_put_back_with_no_room_to_spare_though_another_cannot_be(
+    tmp_path, monkeypatch, stuck, other
+):
+    def copy(source, path, plain=shutil.copy2, **options):
+        if "displaced" in path.parts:
+            raise OSError("No space left on device")
+        plain(source, path, **options)
+
+    (scratch := tmp_path / "logs/rehearsal").mkdir(parents=True)
+    (originals := Originals(scratch)).begin()
+    for folder in "ab":
+        (path := tmp_path / folder / "log").parent.mkdir()
+        path.write_text("real"), os.utime(path, (1, 1))
+        originals.on_event("open", (path, "w", os.O_WRONLY))
+        path.write_text("rehearsed")
+    shutil.rmtree(tmp_path / stuck), (tmp_path / stuck).touch()
+    monkeypatch.setattr(shutil, "copy2", copy)
+    with pytest.raises(OSError, match="could not be put back"):
+        originals.put_back()
+    assert (tmp_path / other / "log").read_text() == "real"

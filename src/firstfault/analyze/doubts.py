@@ -1,7 +1,7 @@
 """The last check on a verdict: it may claim no more than the files show.
 
 The rules judge each host by itself, and trust its records as they would an agent's. Here a finding
-is weakened if a sound host could have left the same files. Nothing here makes one stronger.
+is weakened if a sound host could have left the same files. Nothing here convicts a host.
 """
 
 from collections import defaultdict
@@ -29,6 +29,7 @@ _OF_THE_LAUNCH = frozenset(("launch_failed", "ssh_failed", "start_failed"))
 _OF_A_STILL_RANK = ("hang", "no_last_words", "lost_peer", "silent_host")
 _ON_OTHERS_WORD = ("no_last_words", "lost_peer", "silent_host", "unreachable_host", "dead_path")
 _CHECK_DATE = "The record may be old. Check its boot and its time zone, and test the host."
+_CHECK_START = "Give each start its own folder, and analyze the last."
 _STRENGTH: tuple[Outcome, ...] = get_args(Outcome)
 
 
@@ -79,6 +80,8 @@ class _Doubts:
             check = _CHECK_DATE if record.may_be_old else finding.check
             finding = replace(finding, claim="origin", check=check)
         doubts = list(self._doubts(finding, record)) if finding.hosts else []
+        if finding.outcome == "unattributed":
+            doubts += self._failed_in_some_start()
         if not doubts:
             return finding
         doubt = max(doubts, key=lambda each: _STRENGTH.index(each.outcome))
@@ -161,9 +164,20 @@ class _Doubts:
             yield _Doubt(
                 "ambiguous",
                 "the files hold several starts of the job that cannot be told apart",
-                "Give each start its own folder, and analyze the last.",
+                _CHECK_START,
                 tuple(sorted(others)),
             )
+
+    def _failed_in_some_start(self) -> Iterator[_Doubt]:
+        """A host is not judged if another claims its ranks, though it may have had them last."""
+        identities = self._identities
+        unjudged = identities.left_behind & set().union(*identities.contested.values())
+        errors = (x for x in identities.lines if x.role in ("software", "hardware"))
+        if failed := {x.who.host: x for x in errors if x.who.host in unjudged}:
+            hosts = tuple(failed)
+            because = f"{name_hosts(hosts)} failed in a start that may be the last"
+            link = Link("record", hosts[0], failed[hosts[0]].quoted)
+            yield _Doubt("ambiguous", because, _CHECK_START, hosts, link)
 
     def _shared(self, record: Record) -> Iterator[_Doubt]:
         """What most hosts report says more of what they share than of any of them."""

@@ -110,6 +110,12 @@ def _node(path: str) -> str:
 def _keep_latest_job(collected: Collected) -> None:
     latest = max((int(log.named.get("job", 0)) for log in collected.logs), default=0)
     _keep(collected, "job", lambda log: latest)
+    # An array's tasks are runs of their own if a rank speaks in two, and else one run's nodes.
+    ranks: dict[int, set[int | None]] = defaultdict(set)
+    for log in (x for x in collected.logs if "of_array" in x.named):
+        ranks[int(log.named["of_array"])] |= {x.who.rank for x in log.notes} - {None}
+    if sum(map(len, ranks.values())) > len(set().union(*ranks.values())):
+        _keep(collected, "of_array", lambda log: max(ranks))
 
 
 def _keep_latest_generations(collected: Collected) -> None:
