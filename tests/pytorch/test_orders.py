@@ -502,3 +502,27 @@ def test_an_item_that_did_not_count_is_made_again_under_the_next_phases_settings
     own.open(), next(own.streams[0]), next(own.streams[0]), own.close(), own.put_back()
     source.cursor = 10
     assert read(own, 3) == [10, 11, 12]
+
+
+def test_columns_that_are_shuffled_in_a_dict_are_resumed_in_their_order():
+    class Table(Crops):
+        def __getitem__(self, at):
+            return self.columns["id"][at]
+
+        def shuffle(self, _):
+            random.shuffle(self.columns["id"])
+
+    def resumed(state=b""):
+        (table := Table()).columns = {"id": list(range(SIZE))}
+        seed()
+        return process(data.DataLoader(table), state=state, on_pass=table.shuffle)
+
+    read(own := resumed(), 4)
+    assert read(resumed(own.counted), 5) == read(own, 5)
+
+
+@pytest.mark.xfail(strict=True, reason="the generator may choose each replica's part of an item")
+def test_the_same_items_are_noticed_beside_a_generator_of_noise():
+    (own := Own([Stream(range(SIZE), None, 0), torch.Generator()])).load(b"")
+    own.open(), next(own.streams[0])
+    assert SameItems(own, 1).digest(asked_for_batch=False)

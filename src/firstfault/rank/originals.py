@@ -131,6 +131,8 @@ class Originals:
         is_a_file = stat.S_ISREG(found.st_mode) or stat.S_ISLNK(found.st_mode)
         if not (is_a_file and self._is_real(path, event)) or moved.exists():
             return
+        if not self._is_older(path):  # another run wrote it, or a program that this one started
+            kept = self._logs.joinpath("displaced", *path.parts[1:])
         if event == "os.utime":
             self._mark_of(path, "touched").touch()
         elif not os.path.lexists(kept):

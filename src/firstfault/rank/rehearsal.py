@@ -39,7 +39,7 @@ class Scratch:
     def close(self, say: Callable[[str], object]) -> None:
         """Puts back what the script has replaced. If that fails, the folder keeps its copies."""
         if displaced := Originals(self.folder).put_back():
-            say(f"replaced files were put back; what had taken their places is in {displaced}")
+            say(f"replaced files were put back; any newer versions are in {displaced}")
         shutil.rmtree(self.folder, ignore_errors=True)
 
     def is_first(self, name: str) -> bool:

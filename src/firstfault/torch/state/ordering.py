@@ -67,7 +67,8 @@ class Ordering:
 
     def orders(self) -> dict[tuple[str, int], bytes]:
         """Of each sequence, with its length."""
-        sequences = ((path, each) for path, each in self._values() if _is_a_sequence(each))
+        inner = [(f"{at}.{name}", v) for at, p in self.parts.items() for name, v in _within(p)]
+        sequences = ((path, each) for path, each in self._values() + inner if _is_a_sequence(each))
         return {(path, len(each)): _order_of(each[:HEAD]) for path, each in sequences}
 
     def _values(self) -> list[tuple[str, Any]]:
