@@ -7,11 +7,14 @@
 **Cause.** Python announces no write of another program.
 
 **Fix.** It does announce the command. Each older file among its words is kept, and so are their namesakes in the folders among those.
+If one has changed by the end, its original goes to `displaced`.
 
-**Cost.** A command's inputs look like its outputs, so these copies share the budget for edits. An input that another run changes
-meanwhile is [put back too](../training/a-late-rehearsal-put-back-an-old-file.md).
+**Cost.** A command's inputs look like its outputs, so these copies share the budget for edits.
+
+**What the first fix broke.** It put such files back. An independent model tester found that this undid the user's edit of a file that
+`cp` had only read (torch-s5). Nothing says who changed it, so it is now left in place.
 
 **Where it fails.** A name that the program works out, as in `> ex$(echo port)`, is in no event, and nor is a write by native code.
-The second case of `test_a_rehearsal_puts_back_what_another_program_has_replaced` shows that, as an expected failure. A file over the budget is not kept.
+`test_a_rehearsal_puts_back_what_another_program_has_replaced` shows that, as an expected failure. A file over the budget is not kept.
 
-**Tests.** That test's first case, and `test_a_file_that_a_command_names_is_put_back`.
+**Tests.** `test_a_file_that_a_command_names_is_not_lost` and the test after it.

@@ -70,7 +70,7 @@ class Originals:
         setattr(module, name, write)
 
     def put_back(self) -> Path | None:
-        """Returns the folder of the files that it displaced, which another run may have written."""
+        """Returns the folder of the files' other versions, which may be the real ones."""
         displaced, errors = self._logs / "displaced", []
         for kept in _files_in(self._kept):
             name = kept.relative_to(self._kept)
@@ -144,6 +144,8 @@ class Originals:
                 os.link(draft, kept, follow_symlinks=False)
             draft.unlink()
             moved.with_suffix(".kept").touch()
+        if event not in ("command", "os.utime"):
+            self._mark_of(path, "certain").touch()
         if event == "os.rename":
             moved.touch()
 
@@ -151,6 +153,9 @@ class Originals:
         are_plain = path.is_file() and not (path.is_symlink() or kept.is_symlink())
         is_same = are_plain and self._mark_of(path, path.stat().st_ino).exists()
         if not (are_plain and filecmp.cmp(kept, path, shallow=is_same)):
+            if not self._mark_of(path, "certain").exists():  # a command may only have read it
+                _copy_over(kept, aside)
+                return kept.unlink()
             if os.path.lexists(path):
                 try:
                     _copy_over(path, aside)
@@ -159,7 +164,7 @@ class Originals:
             if not is_same:  # or else it is mended in place, with any other names that it has
                 path.unlink(missing_ok=True)
             _copy_over(kept, path)
-        kept.unlink()
+        return kept.unlink()
 
 
 def _named_in(command: Sequence[Any], folder: str) -> Iterator[str]:

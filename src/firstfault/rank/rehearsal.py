@@ -39,7 +39,10 @@ class Scratch:
     def close(self, say: Callable[[str], object]) -> None:
         """Puts back what the script has replaced. If that fails, the folder keeps its copies."""
         if displaced := Originals(self.folder).put_back():
-            say(f"replaced files were put back; any newer versions are in {displaced}")
+            say(
+                "replaced files were put back, unless a command or another run may have written "
+                f"them; the other version of each is in {displaced}"
+            )
         shutil.rmtree(self.folder, ignore_errors=True)
 
     def is_first(self, name: str) -> bool:

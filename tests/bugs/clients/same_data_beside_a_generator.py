@@ -17,5 +17,5 @@ if rc and "the same data" in output():
     conclude(False, "refused")
 assert rc == 0
 t = trained()
-same = sum(a["ids"] == b["ids"] for a, b in zip(t[::2], t[1::2]))
+same = sum(a["ids"] == b["ids"] for a, b in zip(t[::2], t[1::2], strict=False))
 conclude(same, f"exit 0; both replicas trained on the same samples in {same} of 30 steps")
