@@ -187,9 +187,9 @@ def rehearsed(tmp_path, monkeypatch):
         "open('draft', 'w').write('1'); os.replace('draft', 'model')",
     ],
 )
-def test_a_file_that_another_run_wrote_after_the_rehearsal_began_is_put_back(rehearsed, lines):
-    Path("model").write_text("real")
-    assert rehearsed(lines) == {"model": "real"}
+def test_a_file_that_another_run_wrote_after_the_rehearsal_began_is_not_lost(rehearsed, lines):
+    Path("model").write_text("real"), rehearsed(lines)
+    assert [each.read_text() for each in Path("../logs/displaced").rglob("model")] == ["real"]
 
 
 @pytest.mark.parametrize(
@@ -213,8 +213,9 @@ def test_the_rehearsals_own_files_are_not_brought_back(rehearsed):
 open('new', 'w').write('1'); open('new', 'w').write('2')
 os.mkdir('a'); open('a/f', 'w').write('1'); os.rename('a', 'b'); open('b/f', 'w').write('2')
 os.system('echo 1 > native'); os.system('cat native'); os.remove('native')
+os.system('echo raw > data'); open('data', 'w').write('clean')
 """
-    assert rehearsed(lines) == {"new": "2", "b/f": "2"}
+    assert rehearsed(lines) == {"new": "2", "b/f": "2", "data": "clean"}
 
 
 @pytest.mark.parametrize(
@@ -226,10 +227,17 @@ os.system('echo 1 > native'); os.system('cat native'); os.remove('native')
         "subprocess.run('rm \"out/model\" # it\\'s ' + 'x' * 300, shell=True)",
     ],
 )
-def test_a_file_that_a_command_names_is_put_back(rehearsed, lines):
+def test_a_file_that_a_command_names_is_not_lost(rehearsed, lines):
     Path("out").mkdir(), Path("model").write_text("other")
     Path("out/model").write_text("real"), os.utime("out/model", (1, 1))
-    assert rehearsed(lines) == {"model": "other", "out/model": "real"}
+    rehearsed(lines)
+    assert [each.read_text() for each in Path("../logs/displaced").rglob("model")] == ["real"]
+
+
+def test_an_edit_of_a_file_that_a_command_has_only_read_stays(rehearsed):
+    Path("config").write_text("old"), os.utime("config", (1, 1))
+    left = rehearsed("os.system('cat config')", then=lambda: Path("config").write_text("edited"))
+    assert left == {"config": "edited"}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a child's write looks the same")
@@ -239,14 +247,11 @@ def test_a_rehearsal_that_ends_late_leaves_a_newer_file_in_its_place(rehearsed):
     assert left == {"model": "newer"}
 
 
-UNNAMED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no word of it is the name")
-
-
 @pytest.mark.job
-@pytest.mark.parametrize("name", ["export", pytest.param("ex$(echo port)", marks=UNNAMED)])
-def test_a_rehearsal_puts_back_what_another_program_has_replaced(run, tmp_path, name):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Python announces no such write")
+def test_a_rehearsal_puts_back_what_another_program_has_replaced(run, tmp_path):
     (tmp_path / "export").write_text("real")
-    path = script(tmp_path, f'import os; os.system("echo rehearsed > {name}")')
+    path = script(tmp_path, 'import os; os.system("echo rehearsed > export")')
     run("--elastic", "--rehearse", "--local-hosts=2", path, cwd=tmp_path).wait()
     assert (tmp_path / "export").read_text() == "real"
 
