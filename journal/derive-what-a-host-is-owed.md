@@ -31,3 +31,7 @@ broken any program that does the same. It is in the view, which leaves out field
 `tests/pool/test_any_history.py` runs the real decider with the agent's real `Tester`. Each seed draws 30 faults, shared outages, slow and
 failed tests, reboots, restarts of the coordinator and commands. Before these changes 8 of its 24 seeds failed, each with a sound host
 drained. None of the 24 placed a failed host there, so the tests beside it show that bug directly.
+
+It gave commands only to idle hosts, so a second family adds fatal records, killed ranks, commands on holders, releases with no repair,
+`restart`, `pause` and `resume`. That found [a loop of records](bugs/recovery/two-held-verdicts-took-turns.md). With it mended, 200 seeds of that
+family pass, and 150 fresh ones of the first. The last release fails 7 of the second family's 24, each with a sound host drained.

@@ -1,9 +1,12 @@
 """`recover` is refused where it is known that it could lose a record."""
 
+from contextlib import suppress
+
 import pytest
 
 from firstfault.ledger.core import CannotRecover
-from tests.ledger.cluster import Contradiction, settled
+from tests.ledger.chaos import Chaos
+from tests.ledger.cluster import RECOVER, Contradiction, is_recover, settled
 from tests.ledger.test_excusals import quorum
 from tests.ledger.test_ledger import agree, isolate, roll_back_beside_an_absent_member
 from tests.ledger.test_sick_and_strange import as_released_before, restart
@@ -100,3 +103,50 @@ def test_recover_over_an_old_copy_of_a_disk_loses_nothing():
     cluster = roll_back_beside_an_absent_member()
     recover(cluster, "c2")
     cluster.commit("c2", b"b")
+
+
+def test_an_old_copy_and_an_intact_disk_leave_the_same_evidence():
+    def seen_and_decided(is_rolled_back):
+        cluster = settled(3)
+        snapshot = list(cluster.disks["c1"])
+        isolate(cluster, "c2")
+        cluster.want("c0", b"a") if is_rolled_back else cluster.crash("c0", "c1")
+        cluster.run(0.2)
+        if is_rolled_back:
+            cluster.crash("c0", "c1")
+            cluster.disks["c1"] = snapshot
+        cluster.cut.clear()
+        cluster.sent.clear()
+        cluster.start("c1")
+        recover(cluster, "c2")
+        return (cluster.disks["c1"], cluster.disks["c2"], cluster.sent), cluster.decided
+
+    seen, decided = seen_and_decided(False)
+    assert seen_and_decided(True) == (seen, [b"a"]) and decided == []
+
+
+class Recovering(Chaos):
+    """No disk is damaged. A majority restarts beside an absent member, and runs `recover`."""
+
+    def restart(self, name=""):
+        name = name or self.random.choice(self.cluster.names)
+        self.cluster.crash(*{name} & self.cluster.nodes.keys())
+        self.cluster.start(name)
+
+    def slow_links(self):
+        cluster = self.cluster
+        cluster.crash(*cluster.nodes)
+        up = self.random.sample(cluster.names, len(cluster.names) // 2 + 1)
+        for name in up:
+            cluster.start(name)
+        with suppress(CannotRecover):
+            recover(cluster, up[0])
+            cluster.want(up[0], RECOVER + next(self.values))
+            cluster.run(self.random.expovariate(5))
+        super().slow_links()
+
+
+@pytest.mark.parametrize("size", [3, 5])
+def test_repeated_recovers_among_trims_and_crashes_give_no_slot_a_second_value(size):
+    runs = [Recovering(size, seed).run() for seed in range(12)]
+    assert sum(sum(map(is_recover, each.decided)) > 1 for each in runs) >= 4

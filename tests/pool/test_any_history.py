@@ -21,7 +21,7 @@ class Drawn(PoolSite):
         self.draw = draw = random.Random(seed)
         shape = {"spares": draw.randint(0, 3), "pp": draw.choice([1, 2])}
         super().__init__(elastic=draw.random() < 0.7, max_full_restarts=99, **shape)
-        self.has_offended = set()
+        self.has_offended, self.posted = set(), set()
 
     def on_record(self, record):
         super().on_record(record)
@@ -85,19 +85,61 @@ class Drawn(PoolSite):
 KINDS = [move for name, move in vars(Drawn).items() if name.startswith(("a_", "an", "slow_"))]
 
 
+def a_fatal_record(site):
+    for host in site.some(1, site.state.known):
+        site.post(host)
+        site.posted.add(host)
+        site.ever_failed.add(host)
+        site.wait(5)  # a coordinator that has just started records nothing yet
+        site.has_failed.add(host)
+
+
+def a_killed_rank(site):
+    for host in site.some(1, set(filter(site.runs, site.hosts)) - site.has_offended):
+        site.has_offended.add(host)
+        site.die(host)
+
+
+def a_command_on_any_host(site):
+    site.ask(site.draw.choice(COMMANDS)(site.some(site.draw.randint(1, 2))))
+
+
+def a_release_with_no_repair(site):
+    for host in site.some(1, site.hosts.keys() - site.failing - site.has_failed):
+        site.ask(records.Release((host,)))
+
+
+def a_command_on_the_job(site):
+    site.ask(site.draw.choice([records.FullRestart("by hand"), records.Pause(), records.Resume()]))
+
+
+MORE = [
+    a_fatal_record,
+    a_killed_rank,
+    a_command_on_any_host,
+    a_release_with_no_repair,
+    a_command_on_the_job,
+]
+
+
+@pytest.mark.parametrize("kinds", [KINDS, KINDS + MORE], ids=["idle hosts", "holders too"])
 @pytest.mark.parametrize("seed", range(24))
-def test_only_broken_hosts_stay_out_and_none_of_those_is_placed(seed):
+def test_only_broken_hosts_stay_out_and_none_of_those_is_placed(seed, kinds):
     site = Drawn(seed)
     site.wait(6)
     for _ in range(MOVES):
         with suppress(Refused):
-            site.draw.choice(KINDS)(site)
+            site.draw.choice(kinds)(site)
         site.wait(site.draw.choice([0.1, 1, 4]))
     site.slow.clear()
+    if site.state.paused:
+        site.ask(records.Resume())
     site.wait(40)
 
     state = site.state
     assert set(site.drained) <= site.ever_failed
-    assert {host for host in site.has_failed if state.host_state(host) != "quarantined"} == set()
+    held = {host for each in state.held() for host in each.verdict.hosts}
+    failed = site.has_failed - (site.posted & held)  # these keep their places until a plan is made
+    assert {host for host in failed if state.host_state(host) != "quarantined"} == set()
     out = {host for host in state.known if host in state.aside} - site.has_failed
     assert {h: state.aside[h] for h in out if state.aside[h].standing != "evicted"} == {}

@@ -95,3 +95,12 @@ def test_a_fatal_record_during_those_tests_is_not_hidden_by_the_held_verdict():
     site.slow.clear()
     site.wait(6)
     assert (len(site.state.plans), site.drained) == (0, ["h1"])
+
+
+def test_a_host_that_two_held_verdicts_name_is_tested_and_the_job_restarts():
+    site = PoolSite.training(spares=0, elastic=False)
+    for hosts in (("h4", "h5"), ("h3", "h5")):
+        named = verdict(*hosts, outcome="ambiguous", trouble="crashed")
+        site.choose(records.Ruling(named, b"", held="there is no spare"))
+    site.wait(20)
+    assert (len(site.made(records.Suspect)), len(site.state.plans)) == (2, 1)

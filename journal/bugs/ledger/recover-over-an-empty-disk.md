@@ -23,7 +23,10 @@ intact, and c is gone for good. In another, b and c then decided a record that n
 see the same bytes in both, so either `recover` never works, or it loses that record. If an agent that is heard was told of the record,
 `recover` is refused. Otherwise the record is [kept and shown](../../what-a-recover-goes-on-without.md) when its holder returns.
 
-So it is if a peer that is up [has met a later start](a-former-disk-looked-whole.md). We weighed one more thing.
+`test_an_old_copy_and_an_intact_disk_leave_the_same_evidence` runs both worlds. The two disks and every message up to the `recover` are equal,
+and a record was decided in only one.
+
+It is also refused if a peer that is up [has met a later start](a-former-disk-looked-whole.md). We weighed one more thing.
 `recover` could always ask for `--absent-lost`. It already is the operator's word that
 the absent cannot return, so that would save no record. It would break the released runbook's step, and teach operators to pass the
 one flag that overrides a loss which is known.

@@ -17,3 +17,6 @@ fix, and the case.
 **Still open.** If every suspect passes, the one host that two verdicts share is kept out until a release, though it may be sound. A broken
 host that hides its fault leaves exactly the same ledger, and counting no ambiguous verdict would let it stop the job for ever. An expected
 failure in the same file shows it.
+
+We tried deleting the rule. The expected failure then passed. But a host that hid its fault, and was one of two suspects each time, still had its
+place after 20 verdicts. With the rule it is out after two, so the rule stays.

@@ -22,3 +22,7 @@ it loses its disk just before the start. Coordinators hear the same in both, and
 both needs a coordinator that remembers having sent the orders, but any coordinator may send them, and that one may be down. So the start
 would have to be claimed from a majority first, which is a new step in the protocol for each of 3,072 hosts.
 `tests/decider/test_unheard_starts.py` is the expected failure.
+
+**What was tried.** A coordinator remembered which agent it had sent the orders to, and withheld the start from the next. That passed the
+expected failure. But a coordinator that had not heard the first agent still let the second start, and any may answer first. It would also take a
+rank for lost whose orders had never arrived, so it was not kept.

@@ -18,4 +18,5 @@ the only copies, and the first cannot be repaired from anywhere but the second. 
 What can be done is to never call the first disk sound too soon. `/healthz` and `status` wait for its repair, and
 [so does `recover`](../ledger/a-disk-called-whole-too-soon.md).
 
-**Test.** `test_two_disks_of_three_are_replaced_in_turn_once_each_is_repaired_and_no_batch_is_lost` in `tests/store/test_repair.py`.
+**Test.** `test_two_disks_of_three_are_replaced_in_turn_and_no_batch_is_lost` in `tests/store/test_repair.py`. In its expected failure all three
+disks are empty after the second wipe, whichever batches had been acknowledged.

@@ -41,7 +41,7 @@ class Hosts:
         self.outages = Outages()
         # Hosts that have returned to the pool and run no ranks since, and from which incidents.
         self.untried: dict[str, set[int | None]] = {}
-        self.halted: dict[str, int] = {}  # holder -> the incident whose plan waits for its tests
+        self.halted: dict[str, set[int]] = {}  # holder -> the incidents that wait for its tests
         self.reposted: dict[str, int] = {}  # host -> when a line that was posted again fenced it
         self._wishes: dict[str, Wanted] = {}  # for the tests that no reason makes a host wait for
         self._echoes_to_ns: dict[str, int] = {}  # the part of `echoed` that dead GPUs explain
@@ -179,7 +179,8 @@ class Hosts:
     def suspect(self, record: records.Suspect, verdict: Verdict, wall_ns: int) -> None:
         closing = Closing(record.incident, "confirmed", "", record.aside)
         self.standings.close(closing, verdict, wall_ns, self._index)
-        self.halted.update(dict.fromkeys((*record.aside, *record.doubted), record.incident))
+        for host in (*record.aside, *record.doubted):
+            self.halted.setdefault(host, set()).add(record.incident)
 
     def place(self, holders: Collection[str]) -> None:
         """These are to start ranks now. An operator who asked for a test is not kept waiting."""

@@ -96,7 +96,7 @@ class Sanctions:
         struck: dict[str, None] = {}
         for finding in verdict.findings if not self._state.job.policy.observe_only else ():
             for host in finding.hosts if finding.trouble != "terminated" else ():
-                if self._state.hosts.halted.get(host) == number:
+                if number in self._state.hosts.halted.get(host, ()):
                     continue  # it was held against the host while the plan waited
                 is_its_own = not (finding.trouble in OUTAGES and self._is_shared(host, verdict))
                 counts = self._state.runs_ranks(host) and is_its_own and finding.trouble != "cut"

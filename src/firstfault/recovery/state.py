@@ -302,7 +302,7 @@ class JobState(Identity):
     def _halt(self, is_new_view: bool) -> None:
         """A holder runs no ranks for as long as the plan that waits for its tests is held."""
         held = {incident.number for incident in self.held()}
-        self.hosts.halted = {host: n for host, n in self.hosts.halted.items() if n in held}
+        self.hosts.halted = {host: its for host, its in self.hosts.halted.items() if its & held}
         if (halted := tuple(self.hosts.halted)) != self.view.halted:
             if not is_new_view:
                 self._next_view(False, rescuer=self.view.rescuer)
