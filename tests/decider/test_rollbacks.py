@@ -303,6 +303,15 @@ def test_a_survivor_is_asked_no_longer_once_no_restart_is_due(record):
     assert (view.rescuer, view.regroup) == (None, view.number)
 
 
+def test_every_agent_is_told_when_a_pause_withdraws_that_request():
+    site = two_of_three_must_train()
+    site.choose(records.Evict(("h0", "h2")))
+    site.choose(records.Rescue(2, 30))
+    entry = records.Entry(record=records.Pause(), by="c0", wall_ns=site._now().wall_ns)
+    (sent,) = site._decider.on_chosen(records.encode(entry), site._now())
+    assert set(sent.to) >= set(site.job.hosts)
+
+
 def test_a_replica_that_healed_while_nothing_could_be_recorded_holds_the_state():
     site = Site.training(pp=3, spares=6)
     site.break_gpu("h0")

@@ -90,6 +90,7 @@ class Dispatcher:
             hosts = [host for host in hosts if host not in astray]
         is_quiet = isinstance(record, records.Diagnosed) and not record.links_to_ns
         is_quiet |= isinstance(record, _NOT_FOR_AGENTS | records.Checkpointed)
+        is_quiet &= not self._recent or self._recent[-1][1].number == state.view.number
         if is_quiet and state.mark(state.slot) not in state.recovers[-1:]:
             writer = self._writer(hosts) if isinstance(record, records.Checkpointed) else ()
             heard = (h for h in hosts if self._roster.is_heard(h, now_s))
