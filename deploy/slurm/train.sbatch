@@ -17,7 +17,8 @@
 set -euo pipefail
 warned=false reason='' mark=job-$SLURM_JOB_ID.running
 trap 'warned=true' USR1 # at once, since a short job may be warned before it has started
-own=${SLURM_ARRAY_JOB_ID:+${SLURM_ARRAY_JOB_ID}_}${SLURM_ARRAY_TASK_ID:-$SLURM_JOB_ID} # never a whole array
+own=$SLURM_JOB_ID # which, for an array's last task, would stand for the whole array
+if [[ ${SLURM_ARRAY_JOB_ID:-} == "$own" ]]; then own+=_$SLURM_ARRAY_TASK_ID; fi
 
 export FIRSTFAULT_CONFIG=${FIRSTFAULT_CONFIG:-/etc/firstfault/firstfault.toml}
 script=(python train.py)

@@ -5,6 +5,8 @@ import shutil
 import signal
 import socket
 import sys
+import time
+from datetime import datetime
 
 import psutil
 import pytest
@@ -172,29 +174,48 @@ def test_a_gpu_that_died_between_a_reboot_and_the_agents_start_counts(
     uvloop.run(scenario())
 
 
-@pytest.mark.parametrize("name", ["monitor.log", "s0/kern.log"])
-@pytest.mark.parametrize("is_released", [False, True])
-def test_a_reboot_voids_no_unread_record_but_a_release_does(
-    tmp_path, monkeypatch, name, is_released
-):
+def is_broken_after_a_reboot(folder, monkeypatch, name, record, is_released=False):
     async def scenario():
-        async with cluster_in(tmp_path, logs=[tmp_path / "monitor.log"]) as cluster:
-            (log := tmp_path / name).parent.mkdir(exist_ok=True)
+        async with cluster_in(folder, logs=[folder / "monitor.log"]) as cluster:
+            (log := folder / name).parent.mkdir(exist_ok=True)
             log.write_text("started\n")
             agent = await cluster.start("s0")
             cluster.tell("s0", orders())
             await until(lambda: cluster.beats["s0"].slot)
             agent.close()
             with log.open("a") as file:
-                file.write(f"{XID_79}\nLinux version 6.8\n{PORT_DOWN}\n")
+                file.write(
+                    f"{record}\n" + "Linux version 6.8\n" * ("kern" in name) + f"{PORT_DOWN}\n"
+                )
             monkeypatch.setattr(host_module, "boot_id", lambda: "the next")
             await cluster.start("s0")
             cluster.tell("s0", orders(2, released={"s0": 2} if is_released else {}))
             await until(lambda: cluster.beats["s0"].slot == 2)
-            beat = cluster.beats["s0"]
-            assert (beat.broken, beat.unplugged) == (not is_released, False)
+            assert not cluster.beats["s0"].unplugged
+            return cluster.beats["s0"].broken
 
-    uvloop.run(scenario())
+    return uvloop.run(scenario())
+
+
+@pytest.mark.parametrize("name", ["monitor.log", "s0/kern.log"])
+@pytest.mark.parametrize("is_released", [False, True])
+def test_a_reboot_voids_no_unread_record_but_a_release_does(
+    tmp_path, monkeypatch, name, is_released
+):
+    assert is_broken_after_a_reboot(tmp_path, monkeypatch, name, XID_79, is_released) != is_released
+
+
+@pytest.mark.parametrize("name", ["monitor.log", "s0/kern.log"])
+@pytest.mark.parametrize("before_s", [120, 7200, 250 * 86400])
+def test_a_record_from_long_before_the_boot_convicts_nobody(tmp_path, monkeypatch, name, before_s):
+    monkeypatch.setattr(psutil, "boot_time", lambda: time.time() - 60)
+    dated = f"{datetime.fromtimestamp(psutil.boot_time() - before_s)} {XID_79}"
+    assert is_broken_after_a_reboot(tmp_path, monkeypatch, name, dated) == (before_s == 120)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a broken host leaves the same log")
+def test_an_undated_record_from_before_a_repair_convicts_nobody(tmp_path, monkeypatch):
+    assert not is_broken_after_a_reboot(tmp_path, monkeypatch, "monitor.log", XID_79)
 
 
 @pytest.mark.parametrize("agent_runs", [True, False], ids=["running", "with no agent"])

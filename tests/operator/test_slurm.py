@@ -221,7 +221,7 @@ def test_a_start_that_is_refused_before_the_agents_are_heard_is_tried_again(url,
     assert (tmp_path / "calls").read_text().count("start") == 2
 
 
-def calls_once_the_script_is_killed(tmp_path, shown, restarts, end=""):
+def calls_once_the_script_is_killed(tmp_path, shown, restarts, end="", **variables):
     """`srun` kills the script, and runs the second node's task, whose agent gives it SIGTERM."""
     env = stage(tmp_path, **({"condition": "ended", "headline": end} if end else {}))
     (copy := tmp_path / "train.sbatch").write_text(
@@ -238,6 +238,7 @@ def calls_once_the_script_is_killed(tmp_path, shown, restarts, end=""):
     }.items():
         (tmp_path / name).write_text(f"#!/bin/bash\n{first}\n{PROGRAMS[name]}\n")
     env["SHOWN"] = f"Requeue=1 ExitCode={shown} BatchHost=gpu01"
+    env |= variables
     with subprocess.Popen(["bash", copy], env=env, start_new_session=True) as script:
         try:
             until((tmp_path / "over").exists)
@@ -269,3 +270,10 @@ def test_a_job_whose_first_node_was_set_down_is_asked_to_save(url, tmp_path):
     assert "stop --yes --wait 0" in calls_once_the_script_is_killed(
         tmp_path, "0:9 State=DOWN", True
     )
+
+
+@pytest.mark.parametrize(("array", "requeued"), [("7", "7_2"), ("3", "7")])
+def test_it_requeues_neither_its_whole_array_nor_its_submitters(url, tmp_path, array, requeued):
+    inherited = {"SLURM_ARRAY_JOB_ID": array, "SLURM_ARRAY_TASK_ID": "2"}
+    made = calls_once_the_script_is_killed(tmp_path, "0:9 State=DOWN", True, **inherited)
+    assert made[-1] == f"requeue {requeued}"

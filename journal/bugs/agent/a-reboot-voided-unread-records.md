@@ -7,11 +7,16 @@ place. So too for an Xid in the last lines of the old boot's `kern.log`.
 
 **Cause.** A new boot dropped every bookmark. Only the kernel's file was read on, and only from its last `Linux version`.
 
-**Fix.** Every file is read on from its bookmark, and the search for the last boot is gone. A kernel's lines count only if they are of
+**Fix.** Every file is read on from its bookmark. A kernel's lines count only if they are of
 GPUs, as before, and a monitor's if they are hardware records, but not of ports, since unused ones go down at boot.
 
 **Test.** `test_a_reboot_voids_no_unread_record_but_a_release_does`, and core-q4. It replaces a test which required that an earlier
 boot's Xid be dropped.
 
-**A wrong guess, and the cost.** We had held that reading an earlier boot would convict a repaired host. A record that was read in time
-outlasts a reboot too, and a release covers both. But a host that failed and was repaired while it had no agent now needs a release.
+**What the first fix broke.** It counted every unread record, since one that was read in time outlasts a reboot too. But under Slurm a
+host often has no agent, and an independent model tester (tools-s5) got one quarantined for a GPU that was replaced a month before. A record
+that is dated 15 minutes or more before the boot is now dropped, unless the file's last `Linux version` precedes it:
+`test_a_record_from_long_before_the_boot_convicts_nobody`. Gauges are passed over, since an exporter shows them again.
+
+**What no fix can reach.** An undated record from before a repair leaves the very log of core-q4, and convicts.
+`test_an_undated_record_from_before_a_repair_convicts_nobody` has the same input as the first test, and is expected to fail.

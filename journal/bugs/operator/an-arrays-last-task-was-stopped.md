@@ -11,3 +11,6 @@
 `scancel`, `squeue` and `scontrol requeue`, which take that id for the whole array, and now get `ARRAY_TASK`.
 
 **Test.** `test_only_a_job_that_is_known_to_be_over_is_stopped`, and tools-q5.
+
+**What the first fix broke.** A job that an array's task submits inherits that task's variables, and so requeued its submitter (tools-s1).
+They now count only if the array's id is the job's own: `test_it_requeues_neither_its_whole_array_nor_its_submitters`.

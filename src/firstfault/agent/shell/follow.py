@@ -8,17 +8,21 @@ import asyncio
 import mmap
 import os
 import re
+import time
 import zlib
 from collections.abc import Callable
 from contextlib import closing, suppress
+from datetime import datetime
 from pathlib import Path
 
+import psutil
 from msgspec.structs import replace
 
 from firstfault.agent.shell import rotation
 from firstfault.agent.shell.inotify import Notifier
 from firstfault.agent.shell.rotation import TAIL_BYTES
 from firstfault.agent.shell.rotation import Cursor as Cursor
+from firstfault.evidence.logs import stamps
 from firstfault.rank.run_folder import EPOCH_PREFIX
 
 CHUNK_BYTES = 64 << 10  # also the longest line; a longer one is passed on in pieces
@@ -29,6 +33,8 @@ POLL_S = 0.05  # for a file that cannot be watched, or is being rotated
 CHECK_S = 2.0  # for one that is watched: a network file system sends no notices
 TRIM_BYTES = 1 << 20  # disk is given back in multiples of this
 OF_A_GPU = "NVRM: "
+_BOOTS = "Linux version "  # in a kernel's first lines
+REPAIR_S = 900.0  # a guess: longer than a reboot takes, and shorter than a repair
 KMSG_RECORD_BYTES = 8192
 KMSG_RECORDS_A_TURN = 500
 MAX_KMSG_TURNS = 1024  # more records than the largest ring holds, so a live flood cannot hold us
@@ -395,15 +401,33 @@ Follower = FileFollower | KernelFollower
 def backlog(
     path: Path, cursor: Cursor, counts: Callable[[str], bool], on_loss: Callable[[], object]
 ) -> tuple[list[str], Cursor]:
-    """The lines after the cursor that count, each once, and the file's end."""
-    found: dict[str, None] = {}
+    """The lines since a cursor of an earlier boot that count, each once, and the file's end.
+
+    All may be from before a repair, except those after the last boot that the file shows.
+    """
+    boots: list[dict[str, None]] = [{}]
 
     def sift(lines: list[str], _: int | None) -> None:
-        found.update(dict.fromkeys(filter(counts, lines)))
+        for line in lines:
+            if _BOOTS in line:
+                boots.append({})
+            elif counts(line):
+                boots[-1][line] = None
 
     with closing(FileFollower(path, sift, cursor, on_loss=on_loss)) as log:
         log.drain()
-        return list(found), log.cursor
+        latest = boots.pop() if len(boots) > 1 else {}
+        earlier = [line for boot in boots for line in boot if not _left_time_for_a_repair(line)]
+        return [*earlier, *latest], log.cursor
+
+
+def _left_time_for_a_repair(line: str) -> bool:
+    """By its date, if it has one. With no year, one of many months ago seems to lie ahead."""
+    booted_s = psutil.boot_time()
+    boot = stamps.wall(datetime.fromtimestamp(booted_s).astimezone().isoformat())
+    if not (boot and (stamp := stamps.wall(line))):
+        return False
+    return not -REPAIR_S < stamp.since(boot) < time.time() - booted_s + stamps.DAY_S
 
 
 def follow(

@@ -320,6 +320,8 @@ class HostAgent:
     def _outlasts_a_reboot(self, path: Path, line: str) -> bool:
         if path not in self._config.agent.logs or " kernel: " in line:
             return OF_A_GPU in line
+        if "DCGM_FI_" in line:  # a gauge is shown again, if it still holds
+            return False
         reading = self._classify(line)
         return reading.role == "hardware" and reading.kind != "port_down"
 
