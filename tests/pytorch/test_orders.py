@@ -486,6 +486,17 @@ def test_a_later_stages_stream_shuffles_alike_in_replicas_that_are_seeded_alike(
     assert order(0) == order(1)
 
 
+def test_so_it_does_if_each_block_seeds_them_apart():
+    def order(replica):
+        def take(stream):
+            return random.seed(replica) or next(stream)
+
+        seed(), read(own := process(range(SIZE), Order(shuffled)), 1, take=take)
+        return read(own, SIZE, stream=1, take=take)
+
+    assert order(0) == order(1)
+
+
 ITERABLE = pytest.param(
     lambda source: Order(lambda _: (source[at] for at in range(3))),
     marks=pytest.mark.xfail(strict=True, reason="it cannot make an item twice"),

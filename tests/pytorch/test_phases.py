@@ -49,8 +49,8 @@ def test_a_phase_opens_with_the_groups_and_flags_that_skipped_ones_left(job, hos
         job.track(model, optimizer := torch.optim.SGD([model.weight], 0.01))
         for total in job.phases([1, 4]):
             if total == 1:
-                optimizer.add_param_group({"params": model.bias.requires_grad_()})
-            note(opens=[len(optimizer.param_groups), model.bias.requires_grad])
+                optimizer.add_param_group({"params": model.bias.requires_grad_(), "scale": 2})
+            note(opens=[optimizer.param_groups[-1].get("scale"), model.bias.requires_grad])
             for step in job.steps(total):
                 with step:
                     if (step.number, job.replica) == (3, job.replicas - 1):

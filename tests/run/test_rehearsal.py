@@ -234,6 +234,13 @@ def test_a_file_that_a_command_names_is_not_lost(rehearsed, lines):
     assert [each.read_text() for each in Path("../logs/displaced").rglob("model")] == ["real"]
 
 
+def test_a_commands_inputs_take_no_room_from_edits(rehearsed):
+    for name in ("input", "log"):
+        Path(name).write_text("real"), os.utime(name, (1, 1))
+    lines = "sys.modules[Originals.__module__].MAX_EDITED_BYTES = 8; os.system('cat input')"
+    assert rehearsed(f"{lines}; open('log', 'a').write('1')")["log"] == "real"
+
+
 def test_an_edit_of_a_file_that_a_command_has_only_read_stays(rehearsed):
     Path("config").write_text("old"), os.utime("config", (1, 1))
     left = rehearsed("os.system('cat config')", then=lambda: Path("config").write_text("edited"))

@@ -9,7 +9,8 @@
 **Fix.** It does announce the command. Each older file among its words is kept, and so are their namesakes in the folders among those.
 If one has changed by the end, its original goes to `displaced`.
 
-**Cost.** A command's inputs look like its outputs, so these copies share the budget for edits.
+**Cost.** A command's inputs look like its outputs, so these copies have a budget. It was first the one for edits, which a checksum
+then used up (torch-s9), and is now their own.
 
 **What the first fix broke.** It put such files back. An independent model tester found that this undid the user's edit of a file that
 `cp` had only read (torch-s5). Nothing says who changed it, so it is now left in place.
@@ -17,4 +18,4 @@ If one has changed by the end, its original goes to `displaced`.
 **Where it fails.** A name that the program works out, as in `> ex$(echo port)`, is in no event, and nor is a write by native code.
 `test_a_rehearsal_puts_back_what_another_program_has_replaced` shows that, as an expected failure. A file over the budget is not kept.
 
-**Tests.** `test_a_file_that_a_command_names_is_not_lost` and the test after it.
+**Tests.** `test_a_file_that_a_command_names_is_not_lost` and the two after it.

@@ -11,7 +11,8 @@
 **A sound twin.** `if epoch >= 1 and not added:` would then add its group a second time, which PyTorch refuses. So such a group makes way
 for the script's own.
 
-**Limits.** Until the loop's top, or the warm-up's end, that group has the optimizer's defaults, and no key of the script's own.
+**What the fix broke.** An independent model tester found that such a group lacked the script's own keys, such as a scale for its rate
+(torch-s7). It now has its numbers and text. Any other values come at the loop's top, or the warm-up's end.
 
 **Tests.** `test_a_phase_opens_with_the_groups_and_flags_that_skipped_ones_left` and
 `test_a_late_process_may_still_add_a_skipped_phases_group_itself`.

@@ -93,7 +93,7 @@ class Originals:
             if not any(map(path.is_relative_to, (str(self._logs), "/dev", "/proc", "/sys"))):
                 for each in _files_in(path) if event == "os.rename" else [path]:
                     with suppress(OSError if is_edit else FileNotFoundError, NotADirectoryError):
-                        if not is_edit or self._has_room_for(each):
+                        if not is_edit or self._has_room_for(each, event):
                             self._copy(each, event)
                 if event in _WRITES and not (is_edit and path.is_dir()):  # as by O_TMPFILE
                     with suppress(FileNotFoundError):  # a child may outlive the rehearsal
@@ -101,10 +101,10 @@ class Originals:
         finally:
             del _thread.is_copying
 
-    def _has_room_for(self, path: Path) -> bool:
+    def _has_room_for(self, path: Path, event: str) -> bool:
         """Each may take half of what is left, so that a small log still fits after large shards."""
         size, kept = path.lstat().st_size, self._kept.joinpath(*path.parts[1:])
-        with (self._moved / "edited").open("ab") as tally:  # a hole, of the size of them all
+        with (self._moved / event).open("ab") as tally:  # a hole, of the size of them all
             left = min(MAX_EDITED_BYTES - tally.tell(), shutil.disk_usage(self._moved).free // 4)
             if fits := 2 * size <= left and not os.path.lexists(kept) and self._is_older(path):
                 tally.truncate(tally.tell() + size)

@@ -50,8 +50,8 @@ def seeds_now(stream: int) -> Seeds:
     return *own, secrets.randbits(62)
 
 
-def reseeded(seeds: Seeds, stream: int) -> Seeds:
-    """With a new one for each generator that has been seeded, and has not drawn since."""
+def reseeded(seeds: Seeds, left: Seeds, stream: int) -> Seeds:
+    """With a new one for each generator that was seeded since `left`, and has not drawn."""
     fresh = torch.Generator().manual_seed(torch.initial_seed())
     are_fresh = (
         fresh.get_state().equal(torch.get_rng_state()),
@@ -60,7 +60,7 @@ def reseeded(seeds: Seeds, stream: int) -> Seeds:
         False,
     )
     both = zip(seeds, seeds_now(stream), are_fresh, strict=True)
-    return tuple(now if is_fresh else old for old, now, is_fresh in both)
+    return tuple(now if is_fresh and now not in left else old for old, now, is_fresh in both)
 
 
 def seed_all(of_torch: int, of_python: int, of_numpy: int) -> None:

@@ -134,7 +134,7 @@ class Own:
 
     def shut(self) -> None:
         for stream in self.streams:
-            stream.is_open = False
+            stream.shut()
 
     def close(self) -> bytes:
         """In `reduce()`. Returns the state to offer."""

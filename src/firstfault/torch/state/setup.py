@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import chain
 from typing import Any
 
+import numpy
 import torch
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
@@ -59,6 +60,7 @@ class Setup:
         self._opening = {
             "flags": dict(flags),
             "groups": self._places(),
+            "options": [[*map(_options_of, _groups(each))] for each in self._optimizers],
             "first": self._first_groups,
         }
 
@@ -74,9 +76,14 @@ class Setup:
         self.restore(
             {"requires_grad": {at: flags[at] for at in opening["flags"]}, "groups": []}, False
         )
-        for optimizer, groups in zip(self._optimizers, opening["groups"], strict=True):
-            known = (each for each in groups if each and max(each) < len(parameters))
-            _lend_groups(optimizer, [[parameters[at] for at in each] for each in known])
+        for index, optimizer in enumerate(self._optimizers):
+            both = zip(opening["groups"][index], opening["options"][index], strict=True)
+            known = [
+                options | {"params": [parameters[at] for at in places]}
+                for places, options in both
+                if places and max(places) < len(parameters)
+            ]
+            _lend_groups(optimizer, known)
 
     def note_flags(self, parameters: Sequence[torch.Tensor]) -> None:
         """Wherever the script may have changed them. A new process may run only some such lines."""
@@ -233,10 +240,15 @@ def _regroup(
     _groups(optimizer)[:] = groups + kept
 
 
-def _lend_groups(optimizer: Optimizer, wanted: list[list[torch.Tensor]]) -> None:
+def _options_of(group: dict[str, Any]) -> dict[str, Any]:
+    kinds = int, float, bool, str, type(None), numpy.float64
+    return {key: value for key, value in group.items() if type(value) in kinds}
+
+
+def _lend_groups(optimizer: Optimizer, wanted: list[dict[str, Any]]) -> None:
     """Adds those that it lacks. Each makes way if the script then adds that group itself."""
     held, plain = set(parameters_of(optimizer)), optimizer.add_param_group
-    lent = [optimizer.defaults | {"params": each} for each in wanted if held.isdisjoint(each)]
+    lent = [optimizer.defaults | each for each in wanted if held.isdisjoint(each["params"])]
 
     def add(param_group: dict[str, Any]) -> None:
         before = list(groups := _groups(optimizer))

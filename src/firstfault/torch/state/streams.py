@@ -53,6 +53,8 @@ class Stream:
         self._is_unseeded = False  # before this attempt
         self.tracked: list[torch.Generator] = []  # in `own=` beside it
         self._seeds: draws.Seeds = ()
+        self._at_top: draws.Seeds = ()  # for a first read in this attempt
+        self._left: draws.Seeds = ()  # as the last block left the generators, until that read
         self._randomness: Randomness | None = None  # as its last read left them
         self._untouched = Untouched({}, {})
         self._counted = Place()
@@ -111,12 +113,19 @@ class Stream:
         self._seeds = self._seeds or draws.seeds_now(self._number)
         if not self._counted.read:  # a new process may begin in a phase that is seeded otherwise
             self._counted = self._counted._replace(seeds=self._seeds)
+            self._at_top = draws.reseeded(self._at_top or self._seeds, self._left, self._number)
         self._settings = self._pass.ordering.settings() if self._pass else None
         before, self._held_under = self._held_under, None
         if before not in (None, self._settings):
             self._held = deque(map(self._made_again, self._held))
 
+    def shut(self) -> None:
+        if self.is_open and not self._counted.read:
+            self._left = draws.seeds_now(self._number)
+        self.is_open = False
+
     def counted(self) -> None:
+        self._at_top = ()
         self._counted, self._last_count = self._place(), len(self.taken())
         self._taken, self._was_tried = [], False
 
@@ -264,7 +273,7 @@ class Stream:
             if self._is_unseeded or not self._seeds:
                 self._seeds, self._is_unseeded = draws.seeds_now(self._number), False
             elif not (place.read or self._randomness):
-                self._seeds = draws.reseeded(self._seeds, self._number)
+                self._seeds = self._at_top or self._seeds
             place = Place(
                 number=place.number + bool(place.read),
                 seeds=self._seeds,
