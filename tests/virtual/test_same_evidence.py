@@ -5,9 +5,13 @@ Each is the reason for an expected failure: an answer that is exact for one is w
 
 import pytest
 
+from firstfault.agent.core.traffic import Traffic
+from firstfault.sim.physical.physics import Physics
 from firstfault.sim.virtual.run import play
 from tests.virtual.scenes import fault, scene
+from tests.virtual.test_indistinct import probes_pass  # noqa: F401
 from tests.virtual.test_innocents import REAL, blind
+from tests.virtual.test_stalled_agents import stall_agents
 
 FLAT = {"tp": 1, "pp": 1}
 STEPS = REAL | {"step_s": 5.0}
@@ -17,14 +21,16 @@ def seen_by_agents(scenario):
     """As the run ends. Each rank has been still since before the two runs began to differ."""
     world, seen = play(scenario), {}
     for name, host in world.hosts.items():
-        if host.agent:
+        if host.agent and host.backlog is None:  # a frozen one says nothing
             shot = host.agent.core._reporter.snapshot(host.now())
             ranks = [
                 (p.rank, p.step, p.enqueued, p.state, p.pending, p.done, p.blocked_on, round(p.still_s))
                 for p in shot.positions
             ]  # fmt: skip
-            seen[name] = ranks, {each.host for each in shot.probes if each.result == "silent"}
-    assert any(ranks for ranks, _ in seen.values())
+            silent = {(p.host, p.kernel_answers) for p in shot.probes if p.result == "silent"}
+            outage = shot.outage and (shot.outage.kind, round(shot.outage.lasted_s))
+            seen[name] = ranks, silent, outage
+    assert any(ranks for ranks, *_ in seen.values())
     return seen
 
 
@@ -37,6 +43,7 @@ def dead_gpu(host, at_s, **keys):
 
 
 EVALUATION = [{"kind": "evaluation", "every_steps": 3, "for_s": 90.0, "declared": True}]
+UNDECLARED = EVALUATION[0] | {"declared": False}
 BLIND_OTHERS = [blind(host, 1, 300) for host in ("h0", "h2", "h3")]
 
 # What both runs have, what only one has, what only the other has, and the rest of the scenario.
@@ -55,7 +62,7 @@ PAIRS = {
     ),
     "every rank hangs in a pause that is not declared": (
         [], [hang(host, 15) for host in ("h0", "h1", "h2")], [],
-        {"job": FLAT | {"dp": 3}, "timing": STEPS, "pause": [EVALUATION[0] | {"declared": False}], "duration_s": 76},
+        {"job": FLAT | {"dp": 3}, "timing": STEPS, "pause": [UNDECLARED], "duration_s": 76},
     ),
     "a pass of 55 s hangs, or takes a fifth longer": (
         [fault("straggler", "h1", at_s=109.5, factor=1.2)], [hang("h1", 110.5)], [],
@@ -67,13 +74,70 @@ PAIRS = {
     ),
     "a rank hangs in a pause that blind hosts share": (
         BLIND_OTHERS, [hang("h1", 15)], [],
-        {"job": FLAT | {"dp": 4}, "timing": STEPS, "pause": [EVALUATION[0] | {"declared": False}], "duration_s": 76},
+        {"job": FLAT | {"dp": 4}, "timing": STEPS, "pause": [UNDECLARED], "duration_s": 76},
+    ),
+    "most hosts hang at one point, or pause there": (
+        [], [hang(host, 15) for host in ("h1", "h2", "h3")], [],
+        {"job": FLAT | {"dp": 5}, "timing": STEPS, "pause": [UNDECLARED | {"replica": n} for n in (1, 2, 3)], "duration_s": 62},
+    ),
+    "the only host that trains hangs, or pauses": (
+        [], [hang("h0", 15)], [],
+        {"job": FLAT | {"dp": 1}, "timing": STEPS, "pause": [UNDECLARED], "duration_s": 76},
+    ),
+    "a blind host runs at half speed, or hangs": (
+        [blind("h1", 1, 300)], [fault("straggler", "h1", at_s=44.5, factor=2.2)], [hang("h1", 45.5)],
+        {"job": FLAT | {"dp": 3, "elastic": False}, "timing": REAL | {"step_s": 45.0, "pass_s": 15.0}, "duration_s": 140},
+    ),
+    "a rank hangs in its first round, or takes the step that the site gave": (
+        [], [hang("h1", 2.1)], [fault("straggler", "h1", at_s=1.99, factor=10)],
+        {"job": FLAT | {"dp": 3, "elastic": False}, "timing": REAL | {"step_s": 2.0, "pass_s": 2.0, "told_step_s": 20.0}, "duration_s": 12},
+    ),
+    "a host's mount is stuck, or a server that only it reads from": (
+        [], [fault("storage_wait", "h1", at_s=9.99)], [fault("common_cause", "h1", mode="storage_stall", at_s=9.9)],
+        {"job": FLAT | {"dp": 3, "elastic": False}, "timing": STEPS, "duration_s": 71},
+    ),
+}  # fmt: skip
+# A host whose processes are suspended has a kernel that answers, as one with a stalled agent has.
+SUSPENDED = {
+    "a host is suspended, or its agent is while its waiter's GPU dies": (
+        [], [fault("host_freeze", "h1", at_s=2.1)], [blind("h1", 2.1, 300), dead_gpu("h0", 2.3)],
+        {"job": {"tp": 1, "pp": 2, "dp": 1, "elastic": False}, "timing": {"collective_timeout_s": 600.0}, "duration_s": 63},
+    ),
+    "two hosts are suspended, or their agents are while their ranks wait for storage": (
+        [fault("coord_crash", "all", at_s=1.0)],
+        [fault("host_freeze", "h1", "h2", at_s=2.05, for_s=9)],
+        [blind("h1", 2.05, 9), blind("h2", 2.05, 9), fault("common_cause", "h1", "h2", mode="storage_stall", at_s=1.9, for_s=9.15)],
+        {"job": FLAT | {"dp": 3, "elastic": False}, "duration_s": 40},
+    ),
+    "a host is suspended before it starts its ranks, or only its agent is": (
+        [fault("gpu_fatal", "h1", at_s=2.0)], [fault("host_freeze", "spare0", at_s=1.99)], [blind("spare0", 1.99, 300)],
+        {"job": FLAT | {"dp": 3, "elastic": False}, "timing": STEPS | {"resync_s": 1.0}, "duration_s": 49},
     ),
 }  # fmt: skip
 
 
-@pytest.mark.parametrize("name", PAIRS)
-def test_no_agent_sees_a_difference_within_a_minute(name):
-    shared, one, other, tables = PAIRS[name]
+def look_alike(shared, one, other, tables):
     ours, theirs = (seen_by_agents(scene(*shared, *own, **tables)) for own in (one, other))
     assert ours == theirs
+
+
+@pytest.mark.parametrize("name", PAIRS)
+def test_no_agent_sees_a_difference_within_a_minute(name):
+    look_alike(*PAIRS[name])
+
+
+@pytest.mark.parametrize("name", SUSPENDED)
+def test_nor_between_a_suspended_host_and_a_stalled_agent(name, monkeypatch):
+    stall_agents(monkeypatch)
+    monkeypatch.setattr(Physics, "kernel_runs", lambda *_: True)
+    look_alike(*SUSPENDED[name])
+
+
+@pytest.mark.usefixtures("probes_pass")
+def test_nor_between_a_flow_that_is_dropped_uncounted_and_a_dead_receiver(monkeypatch):
+    monkeypatch.setattr(Traffic, "look", lambda *_: None)
+    dropped = fault("path_blackhole", "h0", "h1", one_way=True, at_s=5.1)
+    job = {"tp": 1, "pp": 2, "dp": 1, "elastic": False}
+    look_alike(
+        [], [dropped], [dead_gpu("h1", 5.1)], {"job": job, "timing": STEPS, "duration_s": 66}
+    )

@@ -47,3 +47,17 @@ def test_a_stop_that_ends_just_after_its_sit_out_costs_no_more_than_waiting():
         later_s.append(ours[10] - theirs[10])
     if max(later_s) > 0.05:
         pytest.fail(f"it cost {max(later_s):.2f} s more")
+
+
+def test_a_plan_comes_with_its_verdict():
+    seen = played(scene(fault("host_crash", "h3", at_s=11.0), timing=SLOW, duration_s=66))
+    if (later_s := seen.plans[0][0].at_s - seen.judgements[0].at_s) > 0:
+        pytest.fail(f"it came {later_s:.1f} s later")
+
+
+def test_a_dead_path_to_a_host_that_has_left_the_job_is_named():
+    faults = fault("gpu_fatal", "h3"), fault("path_blackhole", "h0", "h2", at_s=5.0)
+    seen = played(scene(*faults, job={"dp": 2}, timing=SLOW, duration_s=66))
+    assert seen.steps[-1].at_s > 60 and len(seen.steps[-1].members) == 2  # it stops no rank
+    if len(seen.judgements) < 2:
+        pytest.fail("it got no verdict")

@@ -92,13 +92,8 @@ def _loading(run: Run, hit: Injected) -> list[tuple[float, float]]:
     if isinstance(fault, faults.PathBlackhole):  # a later plan may be the wrong answer to it
         due_s = hit.at_s + RIDES_OUT * run.job.timing.stall_limit_s
         starts_s = (at_s for at_s in starts_s if at_s < due_s)
-    if isinstance(fault, faults.CollectiveMismatch):  # until a new process reaches that operation
-        ours = (each for each in run.history.of(Mismatched) if each.host in hit.targets)
-        wrong_s = [each.at_s - run.zero_s for each in ours]
-        return [
-            (at_s, min((w for w in wrong_s if w > at_s), default=math.inf)) for at_s in starts_s
-        ]
-    return [(at_s, min(at_s + timing.resync_s, shown_s)) for at_s in starts_s]
+    for_s = timing.resync_s + (timing.step_s if isinstance(fault, faults.CollectiveMismatch) else 0)
+    return [(at_s, min(at_s + for_s, shown_s)) for at_s in starts_s]
 
 
 def _named_already(run: Run, hit: Injected) -> list[tuple[float, float]]:

@@ -1,7 +1,6 @@
 """A host that stays slow, computes wrongly, or keeps flapping or freezing, is not innocent."""
 
 from collections import Counter
-from itertools import permutations
 
 from firstfault.sim import faults
 from firstfault.sim.checker.numbers import miscalculating
@@ -20,7 +19,6 @@ _OUTAGES = faults.HostFreeze | faults.NicDown | faults.SwitchDown | faults.HostC
 def laggards(run: Run, by_s: float) -> dict[str, set[str]]:
     """The hosts that have earned such a finding by then, under its kind of trouble."""
     timing, slow, outages = run.scenario.timing, _slow_in_the_trace(run), Counter[str]()
-    lost_to: dict[str, list[str]] = {}  # the other end of each dead path
     least = UNEVEN_SLOW_FACTOR if timing.uneven or timing.trace else SLOW_FACTOR
     for hit in (each for each in run.faults.values() if each.at_s <= by_s):
         if isinstance(hit.fault, faults.Straggler) and hit.fault.factor >= least:
@@ -32,12 +30,6 @@ def laggards(run: Run, by_s: float) -> dict[str, set[str]]:
                 slow.update(hit.targets)
         elif isinstance(hit.fault, _OUTAGES):
             outages.update(hit.targets)
-        elif isinstance(hit.fault, faults.PathBlackhole):
-            for near, far in permutations(hit.targets, 2):
-                lost_to.setdefault(near, []).append(far)
-    for host, ends in lost_to.items():  # one path that keeps dying shows nothing of either end
-        if sum(count > 1 for count in Counter(ends).values()) > 1:
-            outages[host] += len(ends)
     flaky = {host for host, n in outages.items() if n >= FLAKY_OUTAGES}
     return {"slow": slow, "flaky": flaky, "wrong": miscalculating(run, by_s)}
 
