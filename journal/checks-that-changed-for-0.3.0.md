@@ -32,3 +32,13 @@ were weaker. The pool's developer read promise 4's list of plans with no root, a
 | Tests of a repeated undated post now send it twice before the release | They no longer run the trigger that they were filed for | Kept. A second fault leaves the same posts, and the old trigger is an expected failure |
 | An unnamed plain total after a restart is in doubt | It used to stand | Partly mended, and a known issue |
 | Two replicas outlive a flipped weight | It lost its comparison with plain PyTorch | Restored |
+
+## Four that had stayed eased
+
+| Check | In its old form | Now |
+|---|---|---|
+| A host at which brief dead paths keep meeting may be called flaky (K107) | The two runs with a lossy link fail `blame`, for the host that has that link | Put back. Those two runs assert that this is the checker's only objection |
+| A mismatch is not timed until a new process reaches it (K94) | None of the 21 saved runs with a mismatch is newly late | Put back |
+| A dead path to a host that has left the job is not timed (K94) | One saved run is late, for a path that stops no rank | Kept. The strict form is an expected failure in `test_strict.py` |
+| A plan may come 4 s after its verdict (K108) | It fails, since the verdict now comes before the stall limit | Kept, likewise |
+| A diagnosis is enough in ledger-f4 (K105) | It asks for what the README lists as open | `--convicts` is the old form, as a known case |

@@ -100,3 +100,17 @@ def probed(is_missed, kernel_runs_until_s):
 )
 def test_a_probe_fails_only_if_the_kernel_is_silent_too(is_missed, kernel_runs_until_s, results):
     assert probed(is_missed, kernel_runs_until_s) == results
+
+
+def test_a_return_is_reported_to_have_lasted_though_the_kernel_answered_before_its_agent():
+    out, told = [], []
+    prober = Prober(Pauses(), out)
+    for now_s in (tick / 8 for tick in range(120)):
+        prober.ask("h1", now_s)
+        reports = prober.tick(now_s)
+        if now_s == 10:
+            reports |= prober.on_kernel_answer("h1", now_s)
+        elif now_s > 10.5:
+            reports |= prober.on_response("h1", "answered", now_s)
+        told += prober.results(now_s) if reports else ()
+    assert told[-1].recovering and told[-1].for_s >= prober.timing.settle_s

@@ -9,8 +9,8 @@ agent](a-hang-and-a-stalled-agent.md) turned out to have fixes.
 
 ## Shown with two runs
 
-In each pair every agent ends with the same positions, waits, stillness and failed probes, a minute after the fault. The first
-seven are in `tests/virtual/test_same_evidence.py`.
+In each pair every agent ends with the same positions, waits, stillness, outages and failed probes. Most run for a minute after the
+fault, and the rest until about when the answer is given. All but the last are in `tests/virtual/test_same_evidence.py`.
 
 | One run | The other |
 |---|---|
@@ -21,7 +21,19 @@ seven are in `tests/virtual/test_same_evidence.py`.
 | A pass of 55 s hangs | It takes a fifth longer |
 | A blind stage hangs | Its neighbour's GPU dies |
 | A rank hangs, and all other hosts are blind | They all pause |
+| Three hosts of five hang at one point | They pause there, undeclared. Three of eight are named |
+| The only host that trains hangs | It pauses |
+| A blind host hangs in steps of 45 s | It runs at under half speed |
+| A rank hangs in its first round, while `status` says `training` | It takes the step that the site configured |
+| One host's mount is stuck | A server is stuck that only this host reads from |
+| A host is suspended, and its kernel answers | Only its agent is, and its waiter's GPU dies |
+| Two hosts are suspended past the time-out, with no coordinator up | Only their agents are, while their ranks wait for storage |
+| A host is suspended before it starts its ranks | Only its agent is |
+| A fabric drops a flow that no probe or counter shows | The receiver's GPU dies |
 | A rank polls a hung device (`tests/agent/test_waits.py`) | It polls for a file |
+
+A pair shows that no rule could do better with what agents report today. New evidence could part some, such as a probe on the
+job's own transport, or a try of the file from another host.
 
 ## Open, with an argument but no pair
 
@@ -29,11 +41,7 @@ seven are in `tests/virtual/test_same_evidence.py`.
 |---|---|---|
 | A hang behind a storage stall | We tried a pair, and it differed: the simulator's hung rank stops showing its wait for the file. But so does a rank whose agent may not read its calls, or one that polls, so naming it would name those | `test_regressions.py` |
 | A hang that spins, in an allowance or beside a busy thread | A long kernel or a compilation spins too. It takes a reading of the device's progress, which the agent does not have | `test_scope.py`, `test_waits.py` |
-| Three hosts hang in one step | Not tried. They are taken for one bad batch | `test_indistinct.py` |
-| A fabric drops flows that no probe or TCP counter shows | The receiver is stuck in a receive that its peer finished, as with a dead GPU. It takes a probe on the job's own transport | `test_open_verdicts.py` |
-| One host's mount is stuck | A file that is slow for everyone reads the same if one rank opens it. It takes trying that path from another host | `test_open_verdicts.py` (2) |
 | A spare is cut off just before its plan | Its next heartbeat is not yet due. Waiting for one would delay every plan, and only move the window | `test_open_verdicts.py` |
-| `status` says `training` early in a hang | Until a round has been seen, the only measure of a pass is the step that the site configured. In our run it said `training` for 6 s, and then `quiet` | `test_open_verdicts.py` |
 | A hang under `python -S`, or outside the dispatcher | No rank shows an operation, so all look idle at one point | `test_indistinct.py`, all twins |
 
 ## A starved machine

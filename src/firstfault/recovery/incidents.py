@@ -111,6 +111,9 @@ class Incidents:
             for each in state.incidents[-MAX_PRECEDENTS:]
             for failure in each.failures()
             if failure.signature in signatures and each.closing and each.closing.how != "resumed"
+            # A rank that the plan left running has moved again, or is still in that same stall.
+            if not (each.plan and failure.signature in OF_LIVE_RANKS and each.slot >= state.begun)
+            or state.topology.replica(failure.rank) in each.plan.replicas
         )
 
     def planner(self, case: Case | None, now: Now, answers: bool) -> Planner:

@@ -269,6 +269,8 @@ class Prober:
             self._recover(target, since_s)
         if not result == target.last_result == "answered":  # one lost ping is no cut
             target.since_s = since_s
+        if target.recovered_at_s is not None:
+            target.confirm_at_s = since_s + self.timing.settle_s + PAST_S
         target.result, target.last_result, target.crossed = result, result, 0
         target.relayed = ()  # a host that has stopped answering may have moved on
         # A host with no agent is no cut, so only a coordinator's check makes anything of it.
@@ -281,7 +283,6 @@ class Prober:
         # Probing starts only once ranks have waited, so the cut is older than the silence.
         cut_s = now_s - target.since_s + 2 * self.timing.settle_s
         target.recovered_at_s = now_s + min(cut_s, MAX_BACK_OFF_S)
-        target.confirm_at_s = now_s + self.timing.settle_s + PAST_S
 
     def _are_first_results_in(self) -> bool:
         targets = self._targets.values()

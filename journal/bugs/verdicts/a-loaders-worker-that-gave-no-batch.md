@@ -1,0 +1,15 @@
+# A loader's worker never gave its first batch
+
+**Found by.** An independent model tester, once in 41 full restarts (K33). We have neither its script nor its output.
+
+**How it showed.** A sound replica was swapped after a full restart.
+
+**Cause.** Not found. We guessed that a forked worker needs a lock that one of our threads held at the fork, such as an import's,
+or that it collects a discarded Gloo group.
+
+**What was tried.** A real job of two replicas forked a worker and saved a checkpoint every three steps, through 20 full restarts on
+three overloaded cores. Each fork noted what every other thread was doing, and each worker collected its garbage first. All 158
+workers gave their batches. No thread was importing at any fork, and no worker imported anything as it started. In 18 forks a
+thread was forming or waiting on the twins' group, which did no harm.
+
+**Fix and test.** None. So few restarts cannot rule out one in 41.
