@@ -411,3 +411,9 @@ several still find unreachable is now no witness until its own probes have passe
 That cleared all four stored bundles, and the next real run named a host again. It had still taken a prober for sound
 unless others said that it was not. Now a prober whose other probes have failed too must show, in the same report, one
 that has passed for that long.
+
+## The first batches of 0.3.0
+
+438 `attribution` runs from 9100000, 9110000 and 9120000, and 231 of `everything` from 9200000, 9210000 and 9220000, named no
+innocent host. 9100119 gave a dead path a second verdict, which is fixed. 9200064 was late for a GPU that died as another host froze,
+and 9220116 for a majority that restarted together.
