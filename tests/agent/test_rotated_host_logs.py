@@ -10,7 +10,7 @@ from itertools import count
 import pytest
 import uvloop
 
-from firstfault.agent.shell.follow import START, FileFollower
+from firstfault.agent.shell.follow import START, FileFollower, backlog
 
 
 class Log:
@@ -214,3 +214,14 @@ def test_a_first_reader_of_an_empty_log_skips_what_the_rotated_one_held(
         old.write_bytes(gzip.compress(old.read_bytes()))
     log.date(old)
     assert read_around(log, lambda: log.write(1), restarts, start=None) == (["line 3"], 0)
+
+
+def test_only_the_end_of_a_long_backlog_is_sifted_and_the_rest_is_told_of(tmp_path):
+    async def scenario():
+        (log := Log(tmp_path)).write(100_001)
+        news, _ = backlog(log.path, START, bool, lambda: losses.append(1))
+        await asyncio.sleep(0)
+        assert (len(news), news[-1], losses) == (100_000, log.lines[-1], [1])
+
+    losses = []
+    uvloop.run(scenario())

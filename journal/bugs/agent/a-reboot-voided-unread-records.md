@@ -17,6 +17,8 @@ boot's Xid be dropped.
 host often has no agent, and an independent model tester (tools-s5) got one quarantined for a GPU that was replaced a month before. A record
 that is dated 15 minutes or more before the boot is now dropped, unless the file's last `Linux version` precedes it:
 `test_a_record_from_long_before_the_boot_convicts_nobody`. Gauges are passed over, since an exporter shows them again.
+It also classified all of a monitor's backlog, so that 400 MB kept a host unheard for 101 s (tools-s6). Only the last 100,000 lines are
+now sifted, and the rest is told of: `test_only_the_end_of_a_long_backlog_is_sifted_and_the_rest_is_told_of`.
 
 **What no fix can reach.** An undated record from before a repair leaves the very log of core-q4, and convicts.
 `test_an_undated_record_from_before_a_repair_convicts_nobody` has the same input as the first test, and is expected to fail.

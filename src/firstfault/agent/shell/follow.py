@@ -10,6 +10,7 @@ import os
 import re
 import time
 import zlib
+from collections import deque
 from collections.abc import Callable
 from contextlib import closing, suppress
 from datetime import datetime
@@ -34,6 +35,7 @@ CHECK_S = 2.0  # for one that is watched: a network file system sends no notices
 TRIM_BYTES = 1 << 20  # disk is given back in multiples of this
 OF_A_GPU = "NVRM: "
 _BOOTS = "Linux version "  # in a kernel's first lines
+BACKLOG_LINES = 100_000  # take about 5 s to classify, before an agent is heard
 REPAIR_S = 900.0  # a guess: longer than a reboot takes, and shorter than a repair
 KMSG_RECORD_BYTES = 8192
 KMSG_RECORDS_A_TURN = 500
@@ -405,20 +407,20 @@ def backlog(
 
     All may be from before a repair, except those after the last boot that the file shows.
     """
-    boots: list[dict[str, None]] = [{}]
-
-    def sift(lines: list[str], _: int | None) -> None:
-        for line in lines:
-            if _BOOTS in line:
-                boots.append({})
-            elif counts(line):
-                boots[-1][line] = None
-
-    with closing(FileFollower(path, sift, cursor, on_loss=on_loss)) as log:
+    lines: deque[str] = deque(maxlen=BACKLOG_LINES)
+    with closing(FileFollower(path, lambda new, _: lines.extend(new), cursor, 0, on_loss)) as log:
         log.drain()
-        latest = boots.pop() if len(boots) > 1 else {}
-        earlier = [line for boot in boots for line in boot if not _left_time_for_a_repair(line)]
-        return [*earlier, *latest], log.cursor
+    if len(lines) == BACKLOG_LINES:
+        asyncio.get_running_loop().call_soon(on_loss)
+    boots: list[dict[str, None]] = [{}]
+    for line in lines:
+        if _BOOTS in line:
+            boots.append({})
+        elif counts(line):
+            boots[-1][line] = None
+    latest = boots.pop() if len(boots) > 1 else {}
+    earlier = [line for boot in boots for line in boot if not _left_time_for_a_repair(line)]
+    return [*earlier, *latest], log.cursor
 
 
 def _left_time_for_a_repair(line: str) -> bool:
