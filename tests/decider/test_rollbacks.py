@@ -101,6 +101,18 @@ def test_and_for_one_that_no_quorum_could_admit_until_that_wait_was_over():
     assert plans(site) == [("partial", (0, 1)), ("partial", (2,))]
 
 
+def test_that_wait_does_not_run_at_a_coordinator_that_hears_nobody():
+    site = Site.training(spares=6)
+    site.break_gpu("h0", "h2")
+    site.operator("evict", "h5")
+    hosts, site._hosts = site._hosts, []
+    site.wait(20)
+    site._hosts = hosts
+    site.load(0, 1)
+    site.wait(3)
+    assert plans(site) == [("partial", (0, 1)), ("partial", (2,))]
+
+
 def test_evicting_the_last_holder_does_not_wait_for_ever():
     site = Site.training(spares=6)
     site.break_gpu("h0", "h2")

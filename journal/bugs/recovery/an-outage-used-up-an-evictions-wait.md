@@ -13,4 +13,7 @@ dropping out hold the eviction for ever.
 **Test.** `test_and_for_one_that_no_quorum_could_admit_until_that_wait_was_over` in `tests/decider/test_rollbacks.py`, seen to fail without
 the fix, and the case.
 
+**That was only half.** Another independent model tester showed (core-s1) that a coordinator which had been cut off could win the slot with
+its own full plan, before any admission. So the wait also begins again while a coordinator hears no host. The next test there has that.
+
 **Cost.** Such an eviction can wait twice as long.

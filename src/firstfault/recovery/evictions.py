@@ -68,6 +68,8 @@ class WaitingEvictions:
 
     def plan(self, hosts: list[str], supply: Supply, now_s: float) -> Plan | Rescue | Hold | None:
         state, self._since_s = self._state, min(self._since_s, now_s)
+        if self._roster.is_deaf(now_s):  # it cannot tell whether a replica is ready to join
+            self._since_s = now_s
         plan = Planner(state, supply, {}).for_eviction(hosts, state.aside[hosts[0]].reason)
         timing = state.job.timing
         is_patient = now_s - self._since_s < timing.collective_timeout_s + timing.resync_s
