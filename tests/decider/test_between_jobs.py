@@ -38,6 +38,8 @@ def test_a_stop_ends_a_held_job_whose_rank_hangs_on_a_dead_gpu(ranks, ended, sto
     site.post("h2", by_agent=True)
     site.wait(3)
     site.ask(records.StopJob())
+    assert site.state.running  # it may be only a slow step
+    site.wait(site.state.job.timing.stall_limit_s)
     assert (site.state.ended or None, site.state.checkpoint.step) == (ended, 40)
 
 

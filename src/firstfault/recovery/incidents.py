@@ -228,7 +228,7 @@ class Incidents:
         findings = (finding for each in agenda.due.values() for finding in each.findings)
         if not (saved and saved.step >= roster.step and any(map(has_record, findings))):
             return False
-        return not roster.is_moving(now.mono_s) and any(
+        return now.mono_s - roster.motion.moving_at_s >= roster.timing.stall_limit_s and any(
             duty.phase == "training" and state.view.trains(duty.replica) and not duty.between_steps
             for host in state.places
             if roster.is_heard(host, now.mono_s) and not roster.may_be_backlog(host, now.mono_s)
