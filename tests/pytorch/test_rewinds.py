@@ -1,8 +1,10 @@
 """An attempt that does not count leaves no trace, and every copy of the state is whole."""
 
 import copy
+import functools
 import io
 import math
+import weakref
 
 import pytest
 
@@ -403,3 +405,40 @@ def test_a_gradient_that_one_batch_left_alone_goes_once_its_twins_has(is_applied
     twin.zero_grad(), theirs.unapplied.clear(), theirs.mark()
     from_a_twin(theirs, state)
     assert module.bias.grad is None
+
+
+def test_a_spent_gradient_can_be_swapped_as_a_sharded_models_cast_does():
+    module, state = holding(None)
+    module(torch.ones(2)).square().sum().backward()
+    state.spend_gradients()
+    assert not weakref.getweakrefs(module.bias.grad)
+    module(torch.ones(2)).sum().backward()
+    assert module.bias.grad.tolist() == [1, 1]
+
+
+def test_an_optimizer_whose_hook_gives_it_gradients_has_not_been_skipped():
+    withheld = withholding(weight := torch.zeros(1))
+    optimizer = torch.optim.SGD([master := torch.zeros(1)], 1.0)
+    optimizer.register_step_pre_hook(lambda *_: setattr(master, "grad", weight.grad))
+    optimizer.step()
+    withheld.end()
+    assert master == -9
+
+
+def test_a_factor_is_applied_again_only_once_under_a_default_device():
+    with torch.device("cpu"):
+        withheld = withholding(weight := torch.zeros(1))
+        weight.grad.div_(3)
+        torch.optim.SGD([weight], 1.0).step()
+        withheld.end()
+    assert weight == -3
+
+
+def test_a_flat_buffer_that_is_zeroed_as_it_is_made_is_still_owed_its_sum():
+    state, theirs = (State([torch.optim.SGD([torch.zeros(1)])], []) for _ in range(2))
+    attempts(state, lambda: state.carriers([torch.ones(2)]), dropped=0)
+    state.unapplied = set(state.parameters())
+    through_a_file(state, theirs)
+    made_late = functools.cache(lambda: torch.empty(2).zero_())
+    attempts(theirs, lambda: theirs.carriers([made_late().add_(1)]), dropped=0)
+    assert made_late().tolist() == [2, 2]

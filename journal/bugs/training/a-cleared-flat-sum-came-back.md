@@ -17,6 +17,10 @@ are the same, but the calls are not.
 `zero_`, `fill_` and `_foreach_zero_` are called on. Those parts are not owed. The checkpoint is read
 again at its own loop, so the lines that only lead there clear nothing.
 
+**What failed.** A buffer that was made at its first use, by `new_empty(n).zero_()`, lost its sum, as
+an independent model tester found (torch-s4). Only memory that was there at the load now counts:
+`test_a_flat_buffer_that_is_zeroed_as_it_is_made_is_still_owed_its_sum`.
+
 **Options.** A tensor's version moves for an addition too. Searching the heap for a tensor of the
 buffer's shape would write into another if the buffer is made late. Neither was built.
 

@@ -18,6 +18,10 @@ since is left alone. A copy from a loop's end has the spent gradients, and says 
 before its first forward pass. So a rerun added to what it had loaded: 6 in place of 1. It now
 watches them from that pass on.
 
+The fix at first held weak references to the gradients, so `model.to(...)` of a sharded model raised
+after the loop, since `swap_tensors` allows none. An independent model tester found that (torch-s1).
+It now holds their ids: `test_a_spent_gradient_can_be_swapped_as_a_sharded_models_cast_does`.
+
 **Cost.** The checkpoint at an automatic loop's end is larger by the gradients, and a process that
 resumes from it reads it twice, as for a manual loop that clears at its top.
 

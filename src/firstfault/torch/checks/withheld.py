@@ -95,8 +95,9 @@ class Withheld:
         self._clips.end()
         self._replace()
 
-    def _before_step(self, optimizer: torch.optim.Optimizer, *_: object) -> None:
-        if _has_been_skipped(optimizer):
+    def _before_step(self, optimizer: torch.optim.Optimizer, given: Any, named: Any) -> None:
+        has_a_closure = any(map(callable, (*given, *named.values())))
+        if _has_been_skipped(optimizer) and not has_a_closure:
             return
         self.was_stepped_on |= (is_replaced := self._replace())
         if is_replaced or self._is_finite:
@@ -120,8 +121,9 @@ class Withheld:
 
 
 def _has_been_skipped(optimizer: torch.optim.Optimizer) -> bool:
-    """By `zero_grad()`, which clears no buffer of `reduce()`. Others' optimizers may read those."""
+    """By `zero_grad()`, which clears no buffer of `reduce()`. A hook or subclass may read those."""
     is_plain = type(optimizer).__module__.startswith("torch.optim.")
+    is_plain = is_plain and not optimizer._optimizer_step_pre_hooks
     return is_plain and all(each.grad is None for each in parameters_of(optimizer))
 
 

@@ -3,6 +3,8 @@
 A `TorchFunctionMode` would have to end in the `with` block in which it began.
 """
 
+import gc
+import threading
 import weakref
 from collections.abc import Callable, Iterable
 from contextlib import ExitStack
@@ -29,31 +31,45 @@ def overhear(names: Iterable[str], listener: Listener) -> ExitStack:
 
 
 def _heard(plain: Callable[..., Any], takes_a_list: bool, listener: Listener) -> Callable[..., Any]:
+    within = threading.local()  # a mode, such as a default device, makes the call once more
+
     @wraps(plain)
     def call(target: Any, *rest: Any, **options: Any) -> Any:
         def again(tensor: torch.Tensor) -> object:
             return plain([tensor] if takes_a_list else tensor, *rest, **options)
 
-        if not torch.compiler.is_compiling():
+        if torch.compiler.is_compiling() or getattr(within, "a_call", False):
+            return plain(target, *rest, **options)
+        within.a_call = True
+        try:
             for each in target if takes_a_list else [target]:
-                if skeleton.is_dense(part := skeleton.local(each)) and torch._C._has_storage(part):
+                if _has_memory(part := skeleton.local(each)):
                     listener(part, (*rest, *options.values()), partial(again, each))
-        return plain(target, *rest, **options)
+            return plain(target, *rest, **options)
+        finally:
+            within.a_call = False
 
     return call
 
 
+def _has_memory(tensor: torch.Tensor) -> bool:
+    return skeleton.is_dense(tensor) and bool(torch._C._has_storage(tensor))
+
+
 class Cleared:
-    """The memory that the script zeroes from now until `end`."""
+    """What the script zeroes from now until `end`. To zero a newer tensor is only to make it."""
 
     def __init__(self) -> None:
         self._parts: weakref.WeakKeyDictionary[Any, dict[Any, int]] = weakref.WeakKeyDictionary()
+        for each in gc.get_objects():
+            if type(each) is torch.Tensor and _has_memory(each):
+                self._parts[each.untyped_storage()] = {}
         self.tops = 0  # of attempts, since it began
         self.end = overhear(("zero_", "fill_", "_foreach_zero_"), self._note).close
 
     def _note(self, tensor: torch.Tensor, *_: object) -> None:
         part = tensor.dtype, tensor.shape, tensor.stride(), tensor.storage_offset()
-        self._parts.setdefault(tensor.untyped_storage(), {}).setdefault(part, self.tops)
+        self._parts.get(tensor.untyped_storage(), {}).setdefault(part, self.tops)
 
     def rest_of(self, value: torch.Tensor, buffer: torch.Tensor, at_top: bool) -> torch.Tensor:
         """What would be left of `value` now, or at the latest top, had `buffer` held it."""

@@ -1,6 +1,5 @@
 """Gradients that an automatic block has applied: later lines may read them, but not add to them."""
 
-import weakref
 from collections.abc import Iterable, Sequence
 from functools import partial
 from typing import Any
@@ -11,7 +10,8 @@ from torch.autograd.graph import get_gradient_edge
 
 class Spent:
     def __init__(self) -> None:
-        self._gradients: dict[torch.Tensor, weakref.ref[torch.Tensor]] = {}  # by parameter
+        # Their ids, by parameter. A weak reference would bar `Module.to` from swapping them.
+        self._gradients: dict[torch.Tensor, int] = {}
         self._watched: set[torch.Tensor] = set()
         self._hooks: dict[torch.Tensor, Any] = {}
 
@@ -19,7 +19,7 @@ class Spent:
         return bool(self._gradients)
 
     def note(self, parameters: Sequence[torch.Tensor]) -> None:
-        self._gradients = {p: weakref.ref(p.grad) for p in parameters if p.grad is not None}
+        self._gradients = {p: id(p.grad) for p in parameters if p.grad is not None}
         self.watch(parameters)
 
     def watch(self, leaves: Iterable[torch.Tensor]) -> None:
@@ -32,7 +32,7 @@ class Spent:
     def clear(self, *_: object) -> None:
         while self._gradients:
             parameter, spent = self._gradients.popitem()
-            if parameter.grad is spent():
+            if id(parameter.grad) == spent:
                 parameter.grad = None
 
     def _on_gradient(self, parameter: torch.Tensor, _: torch.Tensor) -> None:
