@@ -318,10 +318,11 @@ def test_a_nan_shows_nothing_of_a_limit_behind_a_branch():
     assert traces[0] == traces[1] != []
 
 
-def test_an_optimizer_with_no_gradients_does_not_step_on_the_nan_in_a_flat_buffer():
+@pytest.mark.parametrize("kind", [torch.optim.SGD, torch.optim.Adafactor])
+def test_an_optimizer_with_no_gradients_does_not_step_on_the_nan_in_a_flat_buffer(kind):
     left_out = []
     withheld = withholding(torch.zeros(1), lambda: left_out.append(True))
-    torch.optim.SGD([torch.zeros(1)], 1.0).step()
+    kind([torch.zeros(1)], 1.0).step()
     withheld.end()
     assert (withheld.was_stepped_on, left_out) == (False, [])
 
@@ -442,3 +443,12 @@ def test_a_flat_buffer_that_is_zeroed_as_it_is_made_is_still_owed_its_sum():
     made_late = functools.cache(lambda: torch.empty(2).zero_())
     attempts(theirs, lambda: theirs.carriers([made_late().add_(1)]), dropped=0)
     assert made_late().tolist() == [2, 2]
+
+
+def test_a_spent_gradient_that_the_script_holds_begins_the_next_loop_as_zeros():
+    module, state = holding(None)
+    module(torch.ones(2)).square().sum().backward()
+    state.spend_gradients()
+    held = [module.bias.grad]
+    state.mark(by_content=True)
+    assert (module.bias.grad is held[0], held[0].any(), module.weight.grad) == (True, False, None)

@@ -15,4 +15,6 @@ since it may read the buffers itself.
 NaN reached the weights. An independent model tester found it (torch-s3). One with a hook or a
 closure now counts too: `test_an_optimizer_whose_hook_gives_it_gradients_has_not_been_skipped`.
 
+It also missed Adafactor, whose module is `torch.optim` itself (seed 31056).
+
 **Test.** `test_an_optimizer_with_no_gradients_does_not_step_on_the_nan_in_a_flat_buffer`.

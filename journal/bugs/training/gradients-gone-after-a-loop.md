@@ -22,6 +22,10 @@ The fix at first held weak references to the gradients, so `model.to(...)` of a 
 after the loop, since `swap_tensors` allows none. An independent model tester found that (torch-s1).
 It now holds their ids: `test_a_spent_gradient_can_be_swapped_as_a_sharded_models_cast_does`.
 
+The next loop also set to None those that the script had since put in a list, which cut the list
+loose (torch-s6). They are now zeroed in place:
+`test_a_spent_gradient_that_the_script_holds_begins_the_next_loop_as_zeros`.
+
 **Cost.** The checkpoint at an automatic loop's end is larger by the gradients, and a process that
 resumes from it reads it twice, as for a manual loop that clears at its top.
 

@@ -122,7 +122,7 @@ class Withheld:
 
 def _has_been_skipped(optimizer: torch.optim.Optimizer) -> bool:
     """By `zero_grad()`, which clears no buffer of `reduce()`. A hook or subclass may read those."""
-    is_plain = type(optimizer).__module__.startswith("torch.optim.")
+    is_plain = type(optimizer).__module__.startswith("torch.optim")
     is_plain = is_plain and not optimizer._optimizer_step_pre_hooks
     return is_plain and all(each.grad is None for each in parameters_of(optimizer))
 

@@ -141,10 +141,11 @@ class Gradients:
                 each.grad.detach().copy_(value)
             each.grad.firstfault_is_left_over = True
 
-    def drop_left_over(self) -> None:
+    def drop_left_over(self, spent: set[torch.Tensor]) -> None:
         """Before any passes. A loop that goes on has missed the line that would clear them."""
-        for each in self._parameters():
-            if each.grad is None or not vars(each.grad).pop("firstfault_is_left_over", False):
+        self._held = self._held_by_the_script()
+        for each in (each for each in self._parameters() if each.grad is not None):
+            if not (vars(each.grad).pop("firstfault_is_left_over", False) or each in spent):
                 continue
             if self._is_the_scripts(each):
                 each.grad.detach().zero_()

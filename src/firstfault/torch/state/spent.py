@@ -29,11 +29,14 @@ class Spent:
                 self._watched.add(each)
                 each.register_hook(partial(self._on_gradient, each))
 
+    def take(self) -> list[torch.Tensor]:
+        """The parameters that still have them, which are then the caller's to clear."""
+        known, self._gradients = self._gradients, {}
+        return [parameter for parameter, spent in known.items() if id(parameter.grad) == spent]
+
     def clear(self, *_: object) -> None:
-        while self._gradients:
-            parameter, spent = self._gradients.popitem()
-            if id(parameter.grad) == spent:
-                parameter.grad = None
+        for parameter in self.take():
+            parameter.grad = None
 
     def _on_gradient(self, parameter: torch.Tensor, _: torch.Tensor) -> None:
         """`torch.autograd.grad` comes here too, but does not run the node that adds to `.grad`."""

@@ -249,8 +249,7 @@ class State:
         self._is_marked_by_content, self._served_digests = by_content, {}
         self.inventory.mark(by_content)
         if by_content:  # as in a loop's first attempt
-            self.spent.clear()
-            self._gradients.drop_left_over()
+            self._gradients.drop_left_over(set(self.spent.take()))
         self._gradients.mark()
         self._tie_dropout_to_the_generator()
 
