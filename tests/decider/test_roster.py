@@ -65,6 +65,16 @@ def test_nor_for_a_host_that_fell_silent_during_the_pause_or_after_it():
     assert listen(roster, 12, 20) == {"h1": pytest.approx(8.0), "h2": pytest.approx(8.0)}
 
 
+def test_a_pause_just_after_two_hosts_were_lost_does_not_part_them():
+    roster = roster_that_lost_h1()
+    apart_s = roster.timing.heartbeat_s / 2
+    roster.hear("h1", BEAT, 0, 10.0)
+    roster.hear("h2", BEAT, 0, 10.0 + apart_s)
+    roster.hear("h0", BEAT, 0, 10.0 + roster.patience_s + apart_s / 2)
+    found = listen(roster, 14, 25)
+    assert found["h1"] - found["h2"] <= 2 * apart_s
+
+
 def test_nor_does_a_pause_in_which_the_host_could_have_come_and_gone():
     assert listen(roster_that_lost_h1(), 40, 50) == {"h1": pytest.approx(20.0)}
 

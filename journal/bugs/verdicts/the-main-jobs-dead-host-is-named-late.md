@@ -36,7 +36,8 @@ a host anew. And the gap is added to its silence, once the coordinator has read 
 **Wrong guesses.** We first blamed a late prober's old answer, which also restarts a silence. With only agents and ranks starved,
 the name still came within 59 s. We then wrote the second fix alone, and on real processes the stalled coordinators still took 105 s. That is
 what showed the first cause. Measuring deafness by when heartbeats arrived would not do, since a front whose pipe is full
-reports its reading in jumps.
+reports its reading in jumps. At first a host gained a whole gap or none of it. An independent model tester saw that this could
+part two hosts that were lost together, so a host now gains no more than it was overdue. The table is from before that change.
 
 **What is left.** A hang is still named late by agents that are starved with no sentry beside them, as the simulator's are. Plans
 are late there too, since they need two clocks, and a verdict that names nobody can come a few seconds before the name.

@@ -60,6 +60,7 @@ class Roster:
         self._heard_at_s: dict[str, float] = {}  # longest silent first
         self._heard_any_at_s = now_s
         self._gaps: list[tuple[float, float]] = []  # short, and not counted yet: end, and length
+        self._in_gaps_s: dict[str, float] = {}  # what the others add to each host's silence
         self._long_gone_at_s = -inf  # hosts last heard by then were missing before the last gap
         self._queued_until_s = -inf  # what it had heard by then may be from before its last pause
         self._back_at_s: dict[str, float] = {}  # when each host's latest silence ended
@@ -105,6 +106,7 @@ class Roster:
         if previous is None and beat.slot and all(d.phase != "training" for d in beat.duties):
             self._outages[host] = -inf, now_s  # it may have gone down with this coordinator
         heard_at_s[host] = now_s
+        self._in_gaps_s.pop(host, None)
         self._alive_until_s.pop(host, None)
         self._overheard.pop(host, None)
         if (
@@ -275,13 +277,16 @@ class Roster:
         if self.is_deaf(now_s):
             return {}
         self._count_gaps(min(now_s, self.read_to_s) - self.patience_s - RECONNECT_S)
-        return self.overdue_s(now_s)
+        overdue = self.overdue_s(now_s).items()
+        return {host: for_s + self._in_gaps_s.get(host, 0.0) for host, for_s in overdue}
 
     def _count_gaps(self, ended_by_s: float) -> None:
+        """No host gains more than it was overdue, so that hosts lost together stay together."""
         while self._gaps and self._gaps[0][0] < ended_by_s:
             end_s, for_s = self._gaps.pop(0)
-            for host in self.overdue_s(end_s):
-                self._heard_at_s[host] -= for_s
+            for host, before_s in self.overdue_s(end_s).items():
+                gained_s = min(for_s, before_s - self.patience_s)
+                self._in_gaps_s[host] = self._in_gaps_s.get(host, 0.0) + gained_s
 
     def is_deaf(self, now_s: float) -> bool:
         return now_s - self._heard_any_at_s > self.patience_s
