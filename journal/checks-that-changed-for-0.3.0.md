@@ -42,3 +42,17 @@ were weaker. The pool's developer read promise 4's list of plans with no root, a
 | A dead path to a host that has left the job is not timed (K94) | One saved run is late, for a path that stops no rank | Kept. The strict form is an expected failure in `test_strict.py` |
 | A plan may come 4 s after its verdict (K108) | It fails, since the verdict now comes before the stall limit | Kept, likewise |
 | A diagnosis is enough in ledger-f4 (K105) | It asks for what the README lists as open | `--convicts` is the old form, as a known case |
+
+## The third pass
+
+Three more independent model testers read the changes after 9e085484: to the core and the simulator's checkers up to eb1d1621, to the
+tools up to 49d5f8e0, and to PyTorch up to d3f2d28f. Nobody else read the tests of later mends. These were weaker.
+
+| Change | The reader's finding | What followed |
+|---|---|---|
+| A test that an undated Xid of an earlier boot is dropped was deleted | Its claim is reversed, which let tools-s5 in | Kept, since core-q4 shows a real fault lost so. Dated records were mended, and the rest is a known issue |
+| A lossy link's test expects one objection of the stricter checker | It asks the same of the product | Kept |
+| Three tests of added totals use a form that still needs a guess | No replacement is run with a plain `total +=` | Kept. A full restart is |
+| `test_phases.py` no longer counts the groups, and pairs of runs leave out frozen agents | Narrower | Kept |
+| Two new tests of rehearsals went from "put back" to "kept in `displaced`" | Eased, with the behaviour | Kept. Putting back undid other programs' edits |
+| Tests of packed logs skip a packer that is not installed | Otherwise stricter | Kept |
