@@ -22,7 +22,9 @@ is rerun or saves on. No later checkpoint and no open file changed, and a step t
 **Cost.** One more hash of the state for each checkpoint.
 
 **Still open.** A job that dies before the second save loads the wrong one. No twin's state is left
-to hold it against, so it looks like any sound checkpoint.
+to hold it against, so it looks like any sound checkpoint. A fix is left to finish. The checkpoint holds a digest of the weights and
+the optimizers' tensors, and two twins leave theirs beside it. It is passed over if both outvote it, or if none agrees and its writer never
+applied the next step. A draft of that made the expected failure pass once. It got no other test, and so was left out.
 
 **Test.** `test_a_wrong_update_in_the_writer_is_not_saved`, and the expected failure
 `test_nor_is_it_loaded_if_the_job_dies_before_its_next_vote`.
