@@ -450,6 +450,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A slow health check restarted the whole job](recovery/a-slow-health-check-restarted-the-job.md)
 - [A host was drained for slow work, and then released as sound](recovery/a-slow-host-drained-and-then-released.md)
 - [A joiner that was slow to load the state never joined](recovery/a-slow-joiner-never-joined.md)
+- [A coordinator that started from a snapshot differed from one that replayed](recovery/a-snapshot-forgot-the-wait-for-a-writer.md)
 - [A snapshot lacked the last sit-out](recovery/a-snapshot-lacked-the-last-sit-out.md)
 - [A spare that is cut off at its plan costs a second restart (open)](recovery/a-spare-cut-off-at-its-plan.md)
 - [A plan picks a spare on the cut-off side](recovery/a-spare-on-the-cut-off-side.md)

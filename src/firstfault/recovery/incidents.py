@@ -1,7 +1,6 @@
 """What to record about trouble: a verdict and its plan, how it closed, or something gentler."""
 
 import dataclasses
-from math import inf
 
 from msgspec.structs import replace
 
@@ -48,7 +47,7 @@ class Incidents:
         self._holds = Holds(state, roster)
         self._rescues = Rescues(state, roster)
         self._regrouped_at_step: int | None = None
-        self._ruled_at_s = -inf
+        self._ruled_at_s = roster.listening_since_s  # a snapshot may end with a verdict
         self._shared: set[str] = set()  # signatures
         self.waiting_for = ""
         self.blocked: Hold | None = None  # why a plan that is due cannot be made
