@@ -56,3 +56,6 @@ tools up to 49d5f8e0, and to PyTorch up to d3f2d28f. Nobody else read the tests 
 | `test_phases.py` no longer counts the groups, and pairs of runs leave out frozen agents | Narrower | Kept |
 | Two new tests of rehearsals went from "put back" to "kept in `displaced`" | Eased, with the behaviour | Kept. Putting back undid other programs' edits |
 | Tests of packed logs skip a packer that is not installed | Otherwise stricter | Kept |
+
+Two edits came after all readers had ended. `test_guards.py` calls `Automatic.end` by its new name, and `test_averages.py` collects
+garbage before each run. Neither changes an assertion.

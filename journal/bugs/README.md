@@ -633,6 +633,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A source that carried a place from pass to pass began again](training/a-source-carried-a-place-across-passes.md)
 - [A spike came back through own state](training/a-spike-came-back-through-own-state.md)
 - [A replacement that asked a stale twin used a batch twice](training/a-stale-twin-and-an-iterator.md)
+- [A tensor that lay still was taken for an average's past](training/a-still-tensor-was-taken-for-an-averages-past.md)
 - [A stop never ended a script that loops until a step](training/a-stop-never-ended-a-while.md)
 - [A stop was lost in a repeat](training/a-stop-was-lost-in-a-repeat.md)
 - [A stop was lost in a restart](training/a-stop-was-lost-in-a-restart.md)

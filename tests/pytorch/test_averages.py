@@ -1,6 +1,7 @@
 """An average of the weights is refused if it is untracked, and nothing like one is."""
 
 import copy
+import gc
 from collections import deque
 
 import pytest
@@ -25,6 +26,7 @@ class Kept:
 
 
 def train(update, tracked=lambda kept: [], noise=1.0, rates=(0.1,) * 8):
+    gc.collect()  # the check searches the heap, where earlier tests have left like tensors
     torch.manual_seed(0)
     model = torch.nn.Linear(8, 11)
     kept, optimizer = Kept(model.weight.detach()), torch.optim.SGD(model.parameters(), 1, 0.9)
@@ -73,6 +75,24 @@ def test_nor_is_a_copy_of_a_tracked_one(is_stale):
         in_place(kept, weight)
         kept.first = before if is_stale else kept.value.double() * (1 + 1e-12)
 
+    train(update, tracked)
+
+
+def test_a_tensor_that_lies_still_is_not_taken_for_that_copys_past():
+    def tracked(kept):
+        (module := torch.nn.Module()).register_buffer("average", kept.value)
+        return [module]
+
+    def keep(kept, weight):
+        in_place(kept, weight)
+        left.append(kept.value.clone())
+
+    def update(kept, weight):
+        in_place(kept, weight)
+        kept.first = kept.value.double() * (1 + 1e-12)
+
+    left = []
+    train(keep, tracked)
     train(update, tracked)
 
 

@@ -104,7 +104,7 @@ def train(model):
                 if automatic:
                     automatic.update(number)
             if automatic:
-                automatic.check_has_trained()
+                automatic.end()
         finally:
             guards.end()
 
@@ -233,7 +233,7 @@ def test_a_loop_may_drop_its_first_gradients_once_it_has_seen_their_mean(model, 
         if number < 5:
             optimizer.zero_grad()
         automatic.update(number)
-    automatic.check_has_trained()
+    automatic.end()
     assert model.bias.grad == 1
 
 

@@ -131,7 +131,8 @@ def _has_an_average(looks: list[_Look]) -> bool:
         for before, after in pairwise(looks):
             follows = np.zeros(len(after.others), bool)
             is_kept = (after.others[:, None] == before.others).all(2).any(1)
-            for row in rows:
+            has_moved = ~(rows[:, None] == after.others).all(2).any(1)
+            for row in rows[has_moved]:
                 moves = after.others - row
                 # A mix with fixed weights moves as the weight does, and holds nothing of its own.
                 is_new = ~is_kept & np.isnan(_fractions(moves, after.weight - before.weight))
