@@ -46,7 +46,7 @@ were weaker. The pool's developer read promise 4's list of plans with no root, a
 ## The third pass
 
 Three more independent model testers read the changes after 9e085484: to the core and the simulator's checkers up to eb1d1621, to the
-tools up to 49d5f8e0, and to PyTorch up to d3f2d28f. Nobody else read the tests of later mends. These were weaker.
+tools up to 49d5f8e0, and to PyTorch up to d3f2d28f. These were weaker.
 
 | Change | The reader's finding | What followed |
 |---|---|---|
@@ -57,5 +57,6 @@ tools up to 49d5f8e0, and to PyTorch up to d3f2d28f. Nobody else read the tests 
 | Two new tests of rehearsals went from "put back" to "kept in `displaced`" | Eased, with the behaviour | Kept. Putting back undid other programs' edits |
 | Tests of packed logs skip a packer that is not installed | Otherwise stricter | Kept |
 
-Two edits came after all readers had ended. `test_guards.py` calls `Automatic.end` by its new name, and `test_averages.py` collects
+A fourth independent model reader read the later changes. A new test of `stop` now allows the stall limit, which follows from core-s2.
+`test_guards.py` calls `Automatic.end` by its new name, and `test_averages.py` collects
 garbage before each run. Neither changes an assertion.

@@ -54,6 +54,16 @@ def test_an_untracked_average_is_refused(update, rates):
         train(update, rates=rates)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a known issue")
+def test_so_is_one_whose_earlier_values_are_kept():
+    def update(kept, weight):
+        kept.history.append(kept.value.clone())
+        in_place(kept, weight)
+
+    with pytest.raises(RefusalError, match="is a running average"):
+        train(update)
+
+
 @pytest.mark.parametrize("form", ["detach", "clone", "half", "flatten", "numpy", "tolist"])
 def test_one_that_is_tracked_in_any_form_is_not(form):
     def tracked(kept):
