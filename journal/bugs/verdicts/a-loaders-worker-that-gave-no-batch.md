@@ -13,3 +13,7 @@ workers gave their batches. No thread was importing at any fork, and no worker i
 thread was forming or waiting on the twins' group, which did no harm.
 
 **Fix and test.** None. So few restarts cannot rule out one in 41.
+
+**Seen again,** most likely. `test_one_that_has_lost_state_is_refused_and_a_rerun_is_told_so` failed once in a full run. After the restart, rank 0 loaded
+its checkpoint and formed the twins' group. It then stood in its first step until the test gave up, with an allowance of 1,800 s, while
+rank 1 waited in the sum. Its loader has two forked workers. No stack was taken. 34 more runs of that script's restart passed.
