@@ -4,7 +4,7 @@
 
 **How it showed.** A sound replica was swapped after a full restart.
 
-**Cause.** Not found. We guessed that a forked worker needs a lock that one of our threads held at the fork, such as an import's,
+**First guesses.** We guessed that a forked worker needs a lock that one of our threads held at the fork, such as an import's,
 or that it collects a discarded Gloo group.
 
 **What was tried.** A real job of two replicas forked a worker and saved a checkpoint every three steps, through 20 full restarts on
@@ -16,4 +16,12 @@ thread was forming or waiting on the twins' group, which did no harm.
 
 **Seen again,** most likely. `test_one_that_has_lost_state_is_refused_and_a_rerun_is_told_so` failed once in a full run. After the restart, rank 0 loaded
 its checkpoint and formed the twins' group. It then stood in its first step until the test gave up, with an allowance of 1,800 s, while
-rank 1 waited in the sum. Its loader has two forked workers. No stack was taken. 34 more runs of that script's restart passed.
+rank 1 waited in the sum. Its loader has two forked workers.
+
+**Cause.** `test_a_sound_script_with_dropout_and_workers_passes_after_a_full_restart`, run 16 at a time, hung so once beside 65 passes, and we
+took its stacks. The rank waited for a batch. One worker stood in `torch.set_num_threads`, which registers a static object's destructor,
+waiting for glibc's `__exit_funcs_lock`. It had no other thread, so a thread of the rank had held that lock at the fork. That was most likely
+the thread that forms the twins' first Gloo group, which runs native code for the first time just then. We did not see the holder.
+
+**A fix to try.** Let no fork overlap the native parts of forming a group, as by a lock that `os.register_at_fork` takes. It must not be held
+while the group waits for its members.
