@@ -3,13 +3,14 @@
 import collections
 import json
 from collections.abc import Iterator
+from math import inf
 
-from audit.checks.record import Record, recurring_ranks
-from audit.checks.timing import NOTED, stall_limit_s
+from audit.checks.record import Entry, Record, recurring_ranks
+from audit.checks.timing import NOTED, STALLS, stall_limit_s
 from audit.layout import replicas_at
 
 KILLED = "rank killed"
-HEARTBEAT_S = 1.0  # by which a proof may be older than its verdict
+HEARTBEAT_S = 1.0  # by which a proof may be older than its verdict, or a step than its note
 TIMED = ("hang", "stuck_in_operation", "port_down", "silent_host", "unreachable_host", "dead_path")
 
 
@@ -121,14 +122,30 @@ def certificates(record: Record) -> Iterator[str]:
 
 def _early_plans(record: Record) -> Iterator[str]:
     for entry in (each for each in record.planned if each.plan["trigger"] == "failure"):
-        rulings = filter(None, map(record.incidents.get, entry.plan["incidents"]))
+        rulings = list(filter(None, map(record.incidents.get, entry.plan["incidents"])))
         found = [(r.at_s, f) for r in rulings for f in r.record["verdict"]["findings"]]
         if found and all(
             f.get("early") and f["rule"] in TIMED and f.get("proof") for _, f in found
         ):
             lasted_s = max(entry.at_s - at_s + f["proof"].get("window_s", 0) for at_s, f in found)
-            if lasted_s + HEARTBEAT_S < stall_limit_s(record):
+            least_s, most_s = _stalled_s(record, rulings, entry.at_s)
+            lasted_s, limit_s = min(lasted_s, most_s), stall_limit_s(record)
+            if least_s < limit_s and lasted_s + HEARTBEAT_S < limit_s:
                 yield f"epoch {entry.plan['epoch']} acts on a stall of only {lasted_s:.1f} s"
+
+
+def _stalled_s(record: Record, rulings: list[Entry], at_s: float) -> tuple[float, float]:
+    """The least and the most that the stall had lasted, by the audit's own clock.
+
+    A proof is as old as the reports that it cites, so it can fall short of the first.
+    """
+    faults = [f for ruling in rulings for f in record.named_faults(ruling) if f["what"] in STALLS]
+    lasting = (at_s - fault["at_s"] for fault in faults if not record.has_ended(fault, at_s))
+    since_s = []
+    for fault in faults:
+        own = (note["at_s"] for note in record.of("step") if note["host"] == fault["target"])
+        since_s.append(at_s - max((s for s in own if s < fault["at_s"]), default=-inf))
+    return max(lasting, default=0.0), max(since_s, default=inf)
 
 
 def follow_ups(record: Record) -> Iterator[str]:

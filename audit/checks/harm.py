@@ -3,6 +3,7 @@
 import collections
 import itertools
 from collections.abc import Iterator
+from math import inf
 
 from audit.checks.record import Entry, Record
 from audit.history import Note
@@ -12,6 +13,7 @@ from audit.layout import replicas_at
 BREAKER_HOSTS, BREAKER_S = 4, 3600
 RESUMED_S = 10.0  # for the product to see that a root moves again, outages included
 NEWS_S = 1.0  # for a step to reach a coordinator: two heartbeats
+STAND_IN_S = 4.0  # for which a host must have said nothing, before it is judged from outside
 STILL_S = 3.0  # Some fifteen steps. Their times are only known to about a second.
 
 
@@ -98,11 +100,29 @@ def aside(record: Record) -> Iterator[str]:
                     absent.add(host)
                 elif host in silent - returned - tried:
                     yield f"{host} is {why['standing']} for its first silence"
+                elif faults.get(host) == "rank killed" and _was_unseen(record, ruling, host):
+                    if why["standing"] != "suspect" and host not in named:
+                        yield f"{host} is {why['standing']} for its first origin"
                 elif faults.get(host) == "rank killed" and too_few:
                     yield f"{host} is {why['standing']} after only {strikes[host]} earlier strikes"
             alone = {f["hosts"][0] for f in findings if len(f["hosts"]) == 1}
             named |= alone & closing["aside"].keys() if entry.plan else set()
     yield from (f"{host} was absent, and never returned" for host in sorted(absent))
+
+
+def _was_unseen(record: Record, ruling: Entry, host: str) -> bool:
+    """Whether it was judged from outside, once the audit had kept its agent away for long enough.
+
+    Nobody saw the process end, so the host is an origin, which is diagnosed and gets no strike.
+    """
+    findings = ruling.record["verdict"]["findings"]
+    if not any(each["rule"] == "unseen_root" and host in each["hosts"] for each in findings):
+        return False
+    heard_s = ruling.at_s - NEWS_S
+    backs_s = [n["at_s"] for n in record.of("agent back") if n["host"] == host]
+    back_s = max((at_s for at_s in backs_s if at_s < heard_s), default=-inf)
+    kills = (n for n in record.of("failure") if (n["what"], n["target"]) == ("agent killed", host))
+    return any(back_s < kill["at_s"] <= ruling.at_s - STAND_IN_S + NEWS_S for kill in kills)
 
 
 def breaker(record: Record) -> Iterator[str]:

@@ -278,6 +278,50 @@ def test_a_lie_is_caught_by_its_check(lie):
 
 
 @pytest.mark.parametrize(
+    ("window_s", "hung_s", "stepped_s", "is_early"),
+    [
+        (47.0, 50.5, 50.6, False),  # the proof rests on an old report
+        (47.0, 49.9, 50.6, True),
+        (49.5, 49.5, 49.6, False),
+        (49.5, 40.0, 48.5, True),  # the proof overstates it
+    ],
+)
+def test_a_plan_is_timed_by_the_audits_own_clock_too(window_s, hung_s, stepped_s, is_early):
+    doctor = Doctor()
+    doctor.entry(0)["record"]["job"]["timing"].update(collective_timeout_s=600)
+    doctor.finding(rule="hang", early=True, proof={"window_s": window_s})
+    doctor.change("failure", what="rank hung", at_s=11 - hung_s)
+    doctor.add("step", host="h0", at_s=11 - stepped_s)
+    assert any("acts on a stall" in text for text in checks.violations(doctor.notes)) == is_early
+
+
+@pytest.mark.parametrize(
+    ("rule", "killed_s", "back_s", "standing", "objection"),
+    [
+        ("unseen_root", 4, None, "suspect", None),
+        ("unseen_root", 4, None, "quarantined", "for its first origin"),
+        ("unseen_root", 2, None, "suspect", "earlier strikes"),
+        ("unseen_root", 4, 2, "suspect", "earlier strikes"),
+        ("unseen_root", None, None, "suspect", "earlier strikes"),
+        ("fatal_record", 4, None, "suspect", "earlier strikes"),
+    ],
+)
+def test_only_a_kill_that_nobody_could_see_makes_its_host_a_suspect(
+    rule, killed_s, back_s, standing, objection
+):
+    doctor = Doctor()
+    doctor.change("failure", what="rank killed")
+    doctor.finding(rule=rule)
+    doctor.closes(sound.closing(standing=standing))
+    if killed_s:
+        doctor.add("failure", what="agent killed", blameworthy=False, at_s=11 - killed_s)
+    if back_s:
+        doctor.notes.append({"kind": "agent back", "host": "h0", "at_s": 11 - back_s})
+    found = [text for text in checks.violations(doctor.notes) if text.startswith("aside")]
+    assert [objection in text for text in found] == [True] if objection else not found
+
+
+@pytest.mark.parametrize(
     ("before_s", "is_all", "back_s", "is_excused"),
     [
         (2, True, None, True),
