@@ -183,11 +183,32 @@ def test_a_wrong_state(sound):
         },
         {"incident": [{"faults": ["hang"], "accept": ["root:h2,h3"]}]},
         {"incident": [{"faults": ["hang"], "accept": ["root:h3"], "must_leave": ["h0"]}]},
+        {"incident": [{"faults": ["hang"], "accept": ["root:h3"], "must_swap": ["h0", "h3"]}]},
     ],
 )
 def test_an_expectation_that_is_not_met(sound, expect):
     scenario = validate(TABLES | {"storm": {"events": 200}, "expect": expect}, Scenario)
     assert broken(sound, scenario) == {"expect"}
+
+
+@pytest.mark.parametrize("a_spare_is_late", [False, True])
+def test_a_swapped_host_may_serve_another_replica_as_a_spare(a_spare_is_late):
+    faults = [
+        {"id": "first", "kind": "gpu_fatal", "target": ["h3"], "at_s": 1.2},
+        {"id": "second", "kind": "gpu_fatal", "target": ["h5"], "at_s": 9.0},
+    ]
+    late = {"id": "late", "kind": "mgmt_partition", "target": ["spare2"], "at_s": 7.5, "for_s": 2}
+    tables = {"name": "reuse", "duration_s": 15, "job": {"spares": 4}}
+    tables["fault"] = faults + [late] * a_spare_is_late
+
+    def expecting(key, fault="first"):
+        incident = {"faults": [fault], "accept": ["root:h3", "root:h5"], key: ["h2..h3"]}
+        return validate(tables | {"expect": {"incident": [incident]}}, Scenario)
+
+    history = run(expecting("must_swap"))
+    assert broken(history, expecting("must_swap")) == set()
+    assert broken(history, expecting("must_swap", "second")) == {"expect"}
+    assert broken(history, expecting("must_leave")) == ({"expect"} if a_spare_is_late else set())
 
 
 def test_a_journal_resumes_after_a_torn_line(tmp_path):

@@ -148,6 +148,7 @@ class ExpectedIncident(Table):
     faults: list[str] = Field(min_length=1)
     accept: list[str] = Field(default=[])
     must_leave: list[str] = Field(default=[])
+    must_swap: list[str] = Field(default=[])
 
     def problems(self) -> Problems:
         for answer in self.accept:
@@ -264,9 +265,10 @@ class Scenario(Table):
             for name in incident.faults:
                 if name not in self._faults_by_id:
                     yield f"{key}.faults", f"no fault has the id {name!r}"
-            for word in incident.must_leave:
-                if not self._names_hosts(word, known):
-                    yield f"{key}.must_leave", f"{word!r} names no host of this scenario"
+            for field in ("must_leave", "must_swap"):
+                for word in getattr(incident, field):
+                    if not self._names_hosts(word, known):
+                        yield f"{key}.{field}", f"{word!r} names no host of this scenario"
 
     def _trace_problems(self) -> Iterator[str]:
         try:

@@ -35,11 +35,32 @@ def expectations_hold(run: Run) -> Iterator[str]:
         yield f"{len(run.final_replicas)} replicas train at the end, not {expect.final_replicas}"
     for incident in expect.incidents:
         yield from _answered(run, incident.faults, incident.accept)
-        leaving = {
-            host for word in incident.must_leave for host in _hosts(run, word, incident.faults)
-        }
+        leaving, swapped = (
+            {host for word in words for host in _hosts(run, word, incident.faults)}
+            for words in (incident.must_leave, incident.must_swap)
+        )
         if stayed := sorted(leaving.intersection(run.holders.values())):
             yield f"{', '.join(stayed)} should have left the job"
+        if swapped and (kept := sorted(swapped - _swapped_out(run, incident.faults))):
+            yield f"{', '.join(kept)} should have been swapped out by the first plan"
+
+
+def _swapped_out(run: Run, names: Sequence[str]) -> set[str]:
+    """Those that the first plan after these faults left with no place.
+
+    One may serve again as a spare, but not for a replica of that plan.
+    """
+    at_s = min((run.faults[name].at_s for name in names if name in run.faults), default=math.inf)
+    for made, plan in run.plans:
+        if made.at_s >= at_s:
+            places, replica = range(len(run.job.hosts)), run.topology.replica
+            before, after = (
+                {view.holder(run.job, place) for place in places}
+                for view in (made.before, run.views[made.before.number + 1])
+            )
+            back = {host for rank, host in run.holders.items() if replica(rank) in plan.replicas}
+            return before - after - back
+    return set()
 
 
 def _within(what: str, found: int, bounds: Sequence[int] | None) -> Iterator[str]:
