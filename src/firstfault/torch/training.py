@@ -32,6 +32,7 @@ from firstfault.torch.loop.totals import Counted
 from firstfault.torch.refusal import RefusalError
 from firstfault.torch.state.streams import Stream
 from firstfault.torch.state.tracked import Stateful
+from firstfault.torch.transport import first_uses
 from firstfault.torch.transport.runtime import Runtime
 from firstfault.torch.transport.world import World
 
@@ -63,6 +64,7 @@ def join(
         runtime.start()
         watch.send_sections_to(runtime.tracker.declared_section)
         world = World(runtime, reduce_over)
+        first_uses.make(runtime.mesh.address.host)
         return Training(runtime, world, folder, checkpoint_steps, pause, scratch)
     except RefusalError as refusal:
         runtime.position.publish(refusal=str(refusal))

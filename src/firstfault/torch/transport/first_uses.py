@@ -1,0 +1,32 @@
+"""Uses, once, the operators that a rank's own threads will call beside the script.
+
+The first use of an operator sets it up, under locks of the C runtime and without the interpreter's.
+A child that is forked just then, as a loader's worker is, inherits those locks and waits for ever.
+Later uses take none of them.
+"""
+
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import torch
+
+from firstfault.torch.state import memory
+from firstfault.torch.state.snapshot import Snapshot
+from firstfault.torch.transport.backends import Gloo
+
+
+def make(host: str) -> None:
+    """On a thread that, like those, has none of the script's modes, such as its default device."""
+    with ThreadPoolExecutor(1) as thread:
+        thread.submit(_make, host).result()
+
+
+def _make(host: str) -> None:
+    values = torch.empty(2).zero_()
+    memory.stage(Snapshot.of([values]), 1)
+    with suppress(RuntimeError):  # the twins' group reports an address that cannot be used
+        alone = Gloo(host, lambda card: [card], 0, 1)
+        alone.exchange(b"")
+        alone.reduce(values)()
+        alone.broadcast(values, 0)()
+        alone.swap((values.clone(), [2]), (values, [2]))()
