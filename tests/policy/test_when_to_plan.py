@@ -233,3 +233,21 @@ def test_a_dead_path_to_a_replica_that_heals_costs_the_only_other_no_rollback():
     )
     assert job.plans == [("partial", 1), ("partial", 1)]
     assert job.outcome.final.replicas == 2 and job.longest_step_s() < 12
+
+
+@pytest.mark.parametrize("spares", [(), ("spare0", "spare1")], ids=["spares are heard", "none is"])
+@pytest.mark.parametrize(
+    ("kind", "for_s", "closed"),
+    [("gpu_hang", 60, "resumed"), ("nic_down", 60, "resumed"), ("gpu_hang", 200, "confirmed")],
+)
+def test_a_time_out_is_not_taken_to_have_passed_while_the_job_is_unheard(
+    kind, for_s, closed, spares
+):
+    job = play(
+        fault(kind, "h1", at_s=5, for_s=for_s),
+        fault("mgmt_partition", "h0", "h1", *spares, at_s=62, for_s=40),
+        job={"tp": 1, "pp": 1, "dp": 2, "min_replicas": 2},
+        timing={"step_s": 1.0, "collective_timeout_s": 75.0, "resync_s": 60.0},
+        duration_s=110,
+    )
+    assert (job.closings, len(job.plans)) == ([closed], closed == "confirmed")
