@@ -247,11 +247,46 @@ def test_an_edit_of_a_file_that_a_command_has_only_read_stays(rehearsed):
     assert left == {"config": "edited"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a child's write looks the same")
-def test_a_rehearsal_that_ends_late_leaves_a_newer_file_in_its_place(rehearsed):
+OPENS = "open('model', 'w').write('1')"
+RENAMES = "open('draft', 'w').write('1'); os.replace('draft', 'model')"
+SAVES = "import torch; torch.save(1, 'model')"
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a child's write looks alike")
+
+
+def displaced(name):
+    return [each.read_bytes() for each in Path("../logs/displaced").rglob(f"*{name}")]
+
+
+@pytest.mark.parametrize(
+    "lines", [RENAMES, pytest.param(SAVES, marks=needs_torch), pytest.param(OPENS, marks=UNSEEN)]
+)
+def test_a_rehearsal_that_ends_late_leaves_a_newer_file_in_its_place(rehearsed, lines):
     Path("model").write_text("old"), os.utime("model", (1, 1))
-    left = rehearsed("open('model', 'w')", then=lambda: Path("model").write_text("newer"))
-    assert left == {"model": "newer"}
+    left = rehearsed(lines, then=lambda: Path("model").write_text("newer"))
+    assert (left, displaced("model")) == ({"model": "newer"}, [b"old"])
+
+
+@pytest.mark.parametrize("lines", [OPENS, RENAMES, pytest.param(SAVES, marks=needs_torch)])
+def test_a_file_that_came_between_two_of_its_writes_is_not_lost(rehearsed, lines):
+    Path("model").write_text("old"), os.utime("model", (1, 1))
+    rehearsed(f"{lines}; os.system('echo newer > mo$(echo del)'); {lines}")
+    assert b"newer\n" in displaced("model")
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        "subprocess.run(['echo', 'child'], stdout=open('model', 'w'))",
+        "f = open('draft', 'w'); os.replace('draft', 'model'); f.write('late'); f.close()",
+        f"{RENAMES}; open('model', 'a').write('more')",
+        f"{RENAMES}; os.system('sed -i s/1/22/ model')",
+        f"{RENAMES}; os.link('model', '../alias'); open('../alias', 'a').write('more')",
+        f"{RENAMES}; os.remove('model'); os.system('echo native > mo$(echo del)')",
+    ],
+)
+def test_its_own_later_write_is_not_taken_for_another_runs(rehearsed, lines):
+    Path("model").write_text("old"), os.utime("model", (1, 1))
+    assert rehearsed(lines) == {"model": "old"}
 
 
 @pytest.mark.job

@@ -14,6 +14,6 @@ would cut a live run's log short when it is put back. Neither is kept.
 **What the first fix broke.** It put that file back. An independent model tester found that a data set which `gunzip` had made, and Python
 had then cleaned, was left raw (torch-s2). Nothing tells a child's new file from another run's, so the copy is now only kept.
 
-**Left.** A real run that writes between two of the rehearsal's own writes of one file loses that version.
+**Left.** A real run that writes between two of the rehearsal's own writes of one file lost that version, which is [mended](a-paused-rehearsal-lost-a-newer-file.md).
 
 **Tests.** `test_a_file_that_another_run_wrote_after_the_rehearsal_began_is_not_lost` and the two after it.

@@ -9,10 +9,12 @@ import stat
 import sys
 import threading
 from collections.abc import Iterator, Sequence
-from contextlib import suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from functools import wraps
 from pathlib import Path
 from typing import Any
+
+from firstfault.rank.own_writes import OwnWrites
 
 MAX_EDITED_BYTES = 256 << 20  # in all: NumPy maps a data set for writing, unless it is told not to
 _WRITES = "open", "replace"
@@ -26,7 +28,7 @@ class Originals:
     def __init__(self, scratch: Path) -> None:
         self._logs, self._began = scratch.parent, scratch / "began"
         self._kept, self._moved = scratch / "originals", scratch / "moved"
-        self._unwatched = dict(_NATIVE)
+        self._unwatched, self._writes = dict(_NATIVE), OwnWrites(self._moved)
 
     def begin(self) -> None:
         """In each process, as Python starts. A later file than the first may be its own."""
@@ -44,8 +46,9 @@ class Originals:
         elif event == "os.truncate":
             self._keep("open", arguments[0])
         elif event == "os.rename":
-            self._keep(event, *arguments[0::2])
-            self._keep("replace", *arguments[1::2])
+            draft = self._keep(event, *arguments[0::2])
+            if (path := self._keep("replace", *arguments[1::2])) and draft:
+                self._writes.end_by_rename(path, draft)
         elif event == "os.remove":
             self._keep(event, *arguments)
         elif event == "os.utime":
@@ -58,16 +61,27 @@ class Originals:
             command, folder = (
                 (arguments, None) if event == "os.system" else (arguments[1][1:], arguments[2])
             )
-            for path in _named_in(command, os.fsdecode(folder or "")):
-                self._keep("command", path, is_edit=True)
+            for named in _named_in(command, os.fsdecode(folder or "")):
+                self._keep("command", named, is_edit=True)
 
     def _keep_before(self, module: Any, name: str, argument: int) -> None:
         @wraps(plain := getattr(module, name))
         def write(*arguments: Any, **options: Any) -> Any:
-            self._keep("open", (*arguments[argument:], options.get("filename"))[0])
-            return plain(*arguments, **options)
+            path = self._keep("open", (*arguments[argument:], options.get("filename"))[0])
+            result = plain(*arguments, **options)
+            if path and isinstance(result, AbstractContextManager):
+                return self._ending(result, path)
+            if path:
+                self._writes.end(path, path)
+            return result
 
         setattr(module, name, write)
+
+    @contextmanager
+    def _ending(self, writer: AbstractContextManager[object], path: Path) -> Iterator[object]:
+        with writer as opened:
+            yield opened
+        self._writes.end(path, path)
 
     def put_back(self) -> Path | None:
         """Returns the folder of the files' other versions, which may be the real ones."""
@@ -82,31 +96,56 @@ class Originals:
             raise OSError(f"the files in {self._kept} could not be put back: {errors[0]}")
         return displaced if displaced.exists() else None
 
-    def _keep(self, event: str, name: object, folder: int = -1, is_edit: bool = False) -> None:
+    def _keep(
+        self, event: str, name: object, folder: int = -1, is_edit: bool = False
+    ) -> Path | None:
+        """Returns the path that is about to change, if that is of any concern."""
         if not isinstance(name, str | bytes | os.PathLike) or vars(_thread):
-            return
+            return None
         _thread.is_copying = True
         try:
             given = Path(f"/proc/self/fd/{folder}" if folder >= 0 else "", os.fsdecode(name))
             follows = event in ("open", "command", "os.utime")
             path = given.resolve() if follows else given.parent.resolve() / given.name
-            if not any(map(path.is_relative_to, (str(self._logs), "/dev", "/proc", "/sys"))):
-                for each in _files_in(path) if event == "os.rename" else [path]:
-                    with suppress(OSError if is_edit else FileNotFoundError, NotADirectoryError):
-                        if not is_edit or self._has_room_for(each, event):
-                            self._copy(each, event)
-                if event in _WRITES and not (is_edit and path.is_dir()):  # as by O_TMPFILE
-                    with suppress(FileNotFoundError):  # a child may outlive the rehearsal
-                        self._mark_of(path).touch()
+            if any(map(path.is_relative_to, (str(self._logs), "/dev", "/proc", "/sys"))):
+                return None
+            for each in _files_in(path) if event == "os.rename" else [path]:
+                with suppress(OSError if is_edit else FileNotFoundError, NotADirectoryError):
+                    if not is_edit or (self._is_due(each) and self._has_room_for(each, event)):
+                        self._copy(each, event)
+                    self._keep_later(each, is_replaced=event in _WRITES and not is_edit)
+                self._writes.begin(each)
+            if event in _WRITES and not (is_edit and path.is_dir()):  # as by O_TMPFILE
+                with suppress(FileNotFoundError):  # a child may outlive the rehearsal
+                    self._mark_of(path).touch()
+            return path
         finally:
             del _thread.is_copying
 
+    def _keep_later(self, path: Path, is_replaced: bool) -> None:
+        """Another run may have written it since the rehearsal last did."""
+        is_anothers, found = self._writes.is_anothers(path), path.lstat()
+        aside = self._logs.joinpath(
+            "displaced", *path.parts[1:-1], f"{found.st_mtime_ns}-{path.name[-50:]}"
+        )
+        if is_anothers is False or aside.exists():
+            return
+        if is_anothers:
+            _copy_over(path, aside)
+        elif is_replaced and found.st_size and not self._is_older(path):
+            with suppress(OSError):
+                if self._has_room_for(path, "later"):
+                    _copy_over(path, aside)
+
+    def _is_due(self, path: Path) -> bool:
+        return not os.path.lexists(self._kept.joinpath(*path.parts[1:])) and self._is_older(path)
+
     def _has_room_for(self, path: Path, event: str) -> bool:
         """Each may take half of what is left, so that a small log still fits after large shards."""
-        size, kept = path.lstat().st_size, self._kept.joinpath(*path.parts[1:])
+        size = path.lstat().st_size
         with (self._moved / event).open("ab") as tally:  # a hole, of the size of them all
             left = min(MAX_EDITED_BYTES - tally.tell(), shutil.disk_usage(self._moved).free // 4)
-            if fits := 2 * size <= left and not os.path.lexists(kept) and self._is_older(path):
+            if fits := 2 * size <= left:
                 tally.truncate(tally.tell() + size)
         return fits
 
@@ -153,7 +192,10 @@ class Originals:
         are_plain = path.is_file() and not (path.is_symlink() or kept.is_symlink())
         is_same = are_plain and self._mark_of(path, path.stat().st_ino).exists()
         if not (are_plain and filecmp.cmp(kept, path, shallow=is_same)):
-            if not self._mark_of(path, "certain").exists():  # a command may only have read it
+            is_only_named = not self._mark_of(
+                path, "certain"
+            ).exists()  # a command may have read it
+            if is_only_named or self._writes.is_anothers(path):
                 _copy_over(kept, aside)
                 return kept.unlink()
             if os.path.lexists(path):
