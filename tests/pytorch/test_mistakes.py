@@ -229,7 +229,7 @@ def test_a_sampler_that_divides_only_a_validation_set_is_not_refused(job):
 
 
 WINDOWS = """
-    from itertools import chain
+    from itertools import chain, islice
     sizes = eval(sys.argv[1]) + [8] * 20
     documents = job.stream((torch.arange(sum(sizes)) + 0.3 * job.replica).sin().split(sizes))
 
@@ -249,6 +249,12 @@ WINDOWS = """
             for part in document.view(-1, 8).tolist():
                 yield part
                 break
+
+    def walked():
+        for document in documents:
+            at = 0
+            while at < len(document):
+                yield document[at : (at := at + 8)].tolist()
 
     def counted(noise=0):
         odd, unseen = [], torch.Generator()
@@ -297,10 +303,28 @@ def test_one_that_leaves_the_rest_of_a_later_item_unused_is_not(job):
     assert (done.status, [note["is_right"] for note in done.notes]) == (0, [True] * 8)
 
 
-@pytest.mark.xfail(strict=True, reason="no generator reads the stream")
-def test_a_chain_that_splits_only_a_later_item_is_refused(job):
-    packed = "chain.from_iterable(map(lambda each: each.view(-1, 8).tolist(), documents))"
-    assert job(WINDOWS, "[8, 8, 8, 16]", packed, hosts=1).status == 1
+CHAINED = "chain.from_iterable(map(lambda each: each.view(-1, 8).tolist(), documents))"
+
+
+@pytest.mark.parametrize("hosts", [1, 2])
+def test_a_chain_that_splits_only_a_later_item_is_refused(job, hosts):
+    done = job(WINDOWS, "[8, 8, 8, 16]", CHAINED, hosts=hosts, flags=["--no-sit-out"])
+    assert_refused(done, "keeps items between steps")
+
+
+@pytest.mark.parametrize(
+    "packed",
+    [CHAINED, "map(torch.Tensor.tolist, chain(islice(documents, 3), documents))"],
+    ids=["takes each item whole", "joins two readers"],
+)
+def test_a_chain_that_keeps_nothing_is_not(job, packed):
+    done = job(WINDOWS, "[]", packed, hosts=1)
+    assert (done.status, [note["is_right"] for note in done.notes]) == (0, [True] * 8)
+
+
+@pytest.mark.xfail(strict=True, reason="its index looks like a count")
+def test_a_generator_that_walks_only_a_later_item_by_an_index_is_refused(job):
+    assert job(WINDOWS, "[8, 8, 8, 16]", "walked()", hosts=1).status == 1
 
 
 def test_nor_is_it_refused_for_noise_of_its_own(job):

@@ -27,9 +27,9 @@ amounts, was not refused, and lost a half to the check itself. Taking fewer item
 collector does list that iterator. A second run is now asked for when an attempt first leaves more loops over sequences unfinished than an
 earlier one did. Refusing at once would be wrong for a loop that then breaks. This costs one search of the heap in each loop with such a reader.
 
-**Where it fails.** `chain.from_iterable(map(...))` has no frame, so nothing leads from the stream to it. A generator that walks an item by
-an index of its own looks like one that counts. If either begins late, it is refused only when twins next repeat a batch
-(`test_a_chain_that_splits_only_a_later_item_is_refused`, an expected failure).
+**Where it fails.** A generator that walks an item by an index of its own looks like one that counts. If it begins late, it is refused only
+when twins next repeat a batch (`test_a_generator_that_walks_only_a_later_item_by_an_index_is_refused`, an expected failure).
+A [chain](a-chain-kept-a-part-in-hand.md) is now found.
 
 **What the fix broke.** An independent model tester found that one replica was refused for a generator with a counter and
 noise of its own (torch-p5). There, only sizes are now compared.

@@ -5,12 +5,14 @@ first run, and has given other samples. Twins do that anyway, in each loop's fir
 patrol. A *second run* is asked for where they would not, or not in time: as a loop of a job with
 one replica begins, and when a reader that came to the stream with empty hands no longer does,
 or first stops within one more of its own loops, as in a `yield from`.
+
+An `itertools.chain` needs no second run, since it shows what is left of the item that it holds.
 """
 
 import math
 from collections.abc import Sequence
 from itertools import chain
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
@@ -23,6 +25,8 @@ from firstfault.torch.state.streams import Stream
 PARAMETERS = 16
 APART = 1e-3  # two gradients of the same samples, in 32 bits
 ROUGHLY_APART = 0.25  # in fewer, or on a GPU
+
+_ADVICE = "pack or split items inside the loader that job.stream is given"
 
 _Variable = tuple[int, int, str]  # by its stream, its reader's depth and its name
 _A_LOOP: _Variable = 0, 0, ""  # stands for what has no name
@@ -49,6 +53,8 @@ class Leftovers:
         self._generators: list[object] | None = None  # among that attempt's readers
         self._fewest_loops = math.inf  # that an attempt has left open in those
         self._last: _Run | None = None
+        self._chains: dict[int, list[object]] = {}  # by stream, from the attempt that first read it
+        self._parts_left: list[tuple[Any, int]] = []  # in those, as the last attempt ended
 
     @property
     def wants_a_second_run(self) -> bool:
@@ -60,6 +66,7 @@ class Leftovers:
 
     def check(self, step: int, batch: int, parameters: Sequence[torch.Tensor]) -> None:
         """In `reduce()`, on the replica's own batch."""
+        self._check_chains()
         self._readers |= {at: each.readers for at, each in enumerate(self._streams) if each.readers}
         if not self._readers:
             return
@@ -80,11 +87,22 @@ class Leftovers:
             raise RefusalError(
                 "the same items of a stream gave another gradient when they were read again, and "
                 "what reads the stream keeps items between steps, so a fault would lose those; "
-                "pack or split items inside the loader that job.stream is given"
+                f"{_ADVICE}"
             )
         self._has_run_twice, self._is_repeatable = True, not differs
         self._cleared |= filled
         self._last = run._replace(filled=set())
+
+    def _check_chains(self) -> None:
+        if any(parts.__length_hint__() < left for parts, left in self._parts_left):
+            raise RefusalError(
+                "an itertools.chain over a stream keeps items between steps, so a fault would "
+                f"lose those; {_ADVICE}"
+            )
+        for at, stream in enumerate(self._streams):
+            if at not in self._chains and stream.taken():
+                self._chains[at] = readers.chains_over(stream)
+        self._parts_left = readers.parts_left([*chain(*self._chains.values())])
 
     def _filled(self) -> set[_Variable]:
         sizes = {

@@ -8,7 +8,7 @@ import gc
 import inspect
 from collections import deque
 from collections.abc import Iterator, Mapping, Sequence
-from itertools import cycle, islice
+from itertools import chain, cycle, islice
 from types import CellType, FrameType, FunctionType, GeneratorType
 from typing import Any
 
@@ -96,7 +96,33 @@ def read_by_a_cycle(sources: Sequence[object]) -> object | None:
     ours = {id(each): each for each in sources}
     loaders = (each for each in sources if isinstance(each, DataLoader))
     ours |= {id(each._iterator): each for each in loaders if each._iterator is not None}
-    readers = [each for each in gc.get_objects() if type(each) is cycle] if sources else []
+    cycles = [each for each in gc.get_objects() if type(each) is cycle] if sources else []
+    return _read_by(cycles, ours)
+
+
+def chains_over(source: object) -> list[object]:
+    """Each `chain.from_iterable` that takes its items apart. It has no frame, and so no keeper."""
+    ours = {id(source): source}
+    firsts = ((each, _held_by(each)[:1]) for each in gc.get_objects() if type(each) is chain)
+    return [
+        each
+        for each, first in firsts
+        if any(one is source or (type(one) in _WRAPPERS and _read_by([one], ours)) for one in first)
+    ]
+
+
+def parts_left(chains: Sequence[object]) -> list[tuple[Any, int]]:
+    """Their iterators over the items that they have in hand, and how much is left in each."""
+    found = (one for each in chains for one in _held_by(each)[1:] if type(one) in _OVER_SEQUENCES)
+    return [(each, each.__length_hint__()) for each in found]
+
+
+def _held_by(joiner: object) -> list[Any]:
+    """A chain's source, and then the iterator that it is in. Python 3.12 lists its type too."""
+    return [each for each in gc.get_referents(joiner) if each is not chain]
+
+
+def _read_by(readers: Sequence[object], ours: Mapping[int, object]) -> object | None:
     for _ in range(MAX_WRAPPERS):
         read = gc.get_referents(*readers)
         joiners = gc.get_referents(*(each for each in readers if isinstance(each, map | zip)))
