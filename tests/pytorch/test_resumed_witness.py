@@ -217,3 +217,22 @@ def test_an_automatic_loops_last_gradient_can_be_read_but_is_not_added_to(job, h
     """
     for _ in ("first run", "rerun, which takes no step"):
         assert job(script, how, hosts=1).notes[0]["found"] == [5, 1, 2]
+
+
+@pytest.mark.parametrize(
+    ("line", "moves"),
+    [("pass", False), ("model.bias.grad.data.fill_(3)", True)],
+    ids=["as it was left", "set by hand"],
+)
+def test_a_step_after_an_automatic_loop_does_not_apply_its_last_gradient_again(job, line, moves):
+    script = """
+        job.track(model, optimizer)
+        for step in job.steps(2):
+            with step:
+                model(torch.ones(2)).backward()
+        before = model.bias.item()
+        exec(sys.argv[1]), optimizer.step()
+        note(moves=model.bias.item() != before)
+    """
+    for _ in ("first run", "rerun, which takes no step"):
+        assert job(script, line, hosts=1).notes[0]["moves"] == moves

@@ -71,7 +71,9 @@ class Automatic:
         """The lines after the loop find its last step's gradients, or none."""
         if (self._empty_steps or 0) >= STEPS_TO_SHOW_A_GRADIENT:
             raise _no_gradient()
-        if not self._state.spent:
+        if self._state.spent:
+            self._state.spent.seal()
+        else:
             self.clear()
 
     def update(self, number: int) -> None:

@@ -590,7 +590,8 @@ class Loop:
         self.guards.close_passes(counts=False)
         if self._automatic and point.holds_state:
             self._automatic.check_schedules()
-            self._automatic.end()
+            with point.whole_state():
+                self._automatic.end()
         runtime.position.end_passes()
         self._checkpoints.wait()
         if was_in_step := point.holds_state:

@@ -459,6 +459,7 @@ class State:
             self._gradients.load_left_over(left_over)
             if are_spent:
                 self.spend_gradients()
+                self.spent.seal()
                 for module in self._sharded():
                     self._watch_once_gathered(module)
         self.settle()
