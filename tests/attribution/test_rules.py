@@ -571,6 +571,15 @@ def test_a_job_that_stays_stuck_gets_a_verdict_that_says_what_is_missing(scene):
     assert "h2" in verdict.findings[0].check
 
 
+def test_but_none_while_it_is_held_for_a_broken_host_that_has_been_released(scene):
+    scene.others_wait_on_rank_2()
+    held = bundles.Ruled(
+        "fatal_record", "attributed", ("h2",), False, False, 1, False, False, "broken"
+    )
+    assert scene.verdict(stalled_s=600.0, ruled=(held,)) is None
+    assert scene.verdict(stalled_s=600.0, ruled=(held,), rules_version=7).outcome == "unattributed"
+
+
 def test_a_held_verdict_is_not_given_twice(scene):
     scene.fault(2, "device")
     assert (

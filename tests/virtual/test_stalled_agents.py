@@ -69,6 +69,22 @@ def test_it_is_not_named_beside_trouble_that_hides_its_ranks_work(monkeypatch, o
     assert not any("h1" in answer for answer in answers(scenario))
 
 
+def test_a_rank_that_was_killed_meanwhile_is_named_though_its_agent_speaks_before_it_looks(
+    monkeypatch,
+):
+    stall_agents(monkeypatch)
+    catch_up = Host._catch_up
+    monkeypatch.setattr(Host, "_catch_up", lambda h, *rest: h.kernel.after(1.0, catch_up, h, *rest))
+    scenario = scene(
+        fault("reporter_crash", "h1", at_s=5.0, for_s=8, stand_in=False),
+        fault("rank_crash", "h1", at_s=5.2),
+        job={"tp": 1, "pp": 1, "dp": 3, "elastic": False},
+        timing={"step_s": 1.0, "collective_timeout_s": 600.0},
+        duration_s=18,
+    )
+    assert answers(scenario) == [("attributed", "h1")]
+
+
 @pytest.mark.parametrize("gap_s", [0.0, 0.3, 1.0])
 def test_its_replica_does_not_sit_out_for_a_path_that_has_died_elsewhere(monkeypatch, gap_s):
     stall_agents(monkeypatch)

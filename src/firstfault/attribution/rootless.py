@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 from firstfault.attribution.case import MAX_AMBIGUOUS_HOSTS, Case, name_hosts
 from firstfault.attribution.facts import TRAINING
 from firstfault.attribution.results import NOBODY, Draft, Lead, Need, Results
-from firstfault.attribution.verdict import Link
+from firstfault.attribution.verdict import FIRST_CLAIMING_RULES, Link
 
 MAX_ASKED_HOSTS = 128  # when more have not reported, their reports are merely late
 MIN_SHARING_REPLICAS = 3
@@ -32,7 +32,7 @@ def failed_job(case: Case) -> Results:
 
 def no_root(case: Case) -> Results:
     facts, timing = case.facts, case.facts.timing
-    if case.has_a_root(TRAINING):  # a death has its own verdict within the minute
+    if case.has_a_root(TRAINING) or _awaits_a_repair(case):  # a death has its own verdict
         return
     yield from _ask_for_missing_reports(case)
     stalled_s = facts.bundle.stalled_s
@@ -64,6 +64,14 @@ def no_root(case: Case) -> Results:
         may_resume=not is_over and stalled_s < patience_s,
         check=_still_open(case.leads),
     )
+
+
+def _awaits_a_repair(case: Case) -> bool:
+    """A release voids a host's fatal record, but its ranks are lost until its verdict's plan."""
+    facts = case.facts
+    broken = (each for each in facts.ruled if each.trouble == "broken" and not each.may_resume)
+    is_awaited = any(TRAINING in facts.circles(each.hosts) for each in broken)
+    return is_awaited and facts.bundle.rules_version > FIRST_CLAIMING_RULES
 
 
 def overdue(case: Case, circles: set[int]) -> Iterator[Draft]:

@@ -5,6 +5,7 @@ Each look builds a bundle afresh, so a verdict depends on nothing that its bundl
 
 from functools import partial
 from heapq import nlargest
+from math import inf
 
 from msgspec.structs import replace
 
@@ -62,6 +63,7 @@ class Investigation:
         self._troubled: list[tuple[str, ...]] = []
         self.case: Case | None = None  # None while all is quiet, and from a record to the next look
         self.suspected: set[str] = set()  # the hosts at which waiting ended, at the last look
+        self._suspected_at_s = -inf  # the latest look at which there were any
 
     def look(self, unheard_s: dict[str, float], now: Now) -> list[Send]:
         """Examines the evidence, and returns the questions that it raises."""
@@ -71,6 +73,7 @@ class Investigation:
         unheard_s = {host: for_s for host, for_s in unheard_s.items() if host in self._state.places}
         case = self.case = self._examine(unheard_s, gone, now)
         self.suspected = {host for lead in case.leads for host in lead.hosts} if case else set()
+        self._suspected_at_s = now_s if self.suspected else self._suspected_at_s
         self._troubled = [hosts for hosts, _ in case.open_ends()] if case else []
         self._clocks.look(case, partial(self._roster.all_moved_at_s, now_s=now_s), now_s)
         unseen = self._unseen(case, unheard_s, now_s)
@@ -131,9 +134,13 @@ class Investigation:
         return len(self.suspected) <= PRIME_SUSPECTS and host in self.suspected
 
     def may_yet_rule(self, now_s: float) -> bool:
-        """Whether a verdict may be on its way: a host is suspected, unheard or late to report."""
+        """Whether a verdict may be on its way: a host is suspected, unheard or late to report.
+
+        A suspect that wakes is heard a moment before it has looked at its ranks.
+        """
         unheard = not self._state.places.keys().isdisjoint(self._roster.overdue_s(now_s))
-        return bool(self.suspected or self._open_evidence.lagging_since_s or unheard)
+        suspects = self.suspected or now_s - self._suspected_at_s < self._roster.timing.settle_s
+        return bool(suspects or self._open_evidence.lagging_since_s or unheard)
 
     def _unseen(self, case: Case | None, unheard_s: dict[str, float], now_s: float) -> list[str]:
         """Hosts whose reports are overdue, longest first."""
