@@ -406,6 +406,11 @@ def decode(value: bytes) -> Entry:
     return entry
 
 
+def is_a_try(plan: Plan) -> bool:
+    """Whether it counts towards `max_full_restarts`. One that was asked for may answer a fault."""
+    return plan.scope == "full" and (plan.trigger not in ASKED_FOR or bool(plan.incidents))
+
+
 def plan_of(record: Record) -> Plan | None:
     return record.plan if isinstance(record, Ruling | Replan | Evict) else None
 

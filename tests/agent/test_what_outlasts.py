@@ -6,7 +6,7 @@ import time
 import pytest
 import uvloop
 
-from firstfault.agent.core.contract import Memory
+from firstfault.agent.core.contract import Gauge, Memory
 from firstfault.agent.shell import spool as spool_module
 from firstfault.agent.shell.follow import Cursor
 from firstfault.agent.shell.spool import Bookmarks, Spool
@@ -27,6 +27,30 @@ def test_a_gauge_whose_label_repeats_its_value_shows_a_second_fault_after_anothe
     assert len(driver.faults()) == 1
     driver.do("on_lines", [gauge(48)], monitor=True)
     assert len(driver.faults()) == 2
+
+
+@pytest.mark.parametrize("other", [0, 13, 94])
+def test_each_mig_instance_has_a_gauge_of_its_own(other):
+    gauge = 'DCGM_FI_DEV_XID_ERRORS{{gpu="2",GPU_I_ID="{0}",Hostname="s0"}} {1}'.format
+    driver = Driver(host="s0")
+    driver.do("on_message", "c0", orders())
+    driver.do("on_lines", [gauge(3, 48), gauge(4, other)], monitor=True)
+    driver.do("on_message", "c0", orders(2, released={"s0": 2}))
+    driver.do("on_lines", [gauge(3, 48), gauge(4, other)] * 2, monitor=True)
+    assert len(driver.faults()) == 1
+    driver.do("on_lines", [gauge(3, 48), gauge(4, 48)], monitor=True)
+    assert len(driver.faults()) == 2
+
+
+def test_a_gauge_that_was_remembered_with_no_instance_stays_old():
+    known = Memory(gauges=(Gauge("DCGM_FI_DEV_XID_ERRORS", 'gpu="2"', "48"),))
+    gauge = 'DCGM_FI_DEV_XID_ERRORS{{gpu="2",GPU_I_ID="3",Hostname="s0"}} {0}'.format
+    driver = Driver(host="s0", memory=known)
+    driver.do("on_message", "c0", orders())
+    driver.do("on_lines", [gauge(48)] * 2, monitor=True)
+    assert not driver.faults()
+    driver.do("on_lines", [gauge(0), gauge(48)], monitor=True)
+    assert len(driver.faults()) == 1
 
 
 def test_what_a_full_disk_refused_is_written_once_it_has_room(tmp_path, monkeypatch):

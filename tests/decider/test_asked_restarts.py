@@ -1,7 +1,9 @@
 """A replica whose ranks ask to start again is restarted in place, with nobody blamed."""
 
+import pytest
 from msgspec.structs import replace
 
+from firstfault import records
 from firstfault.wire.messages import WHOLE_JOB
 from tests.decider.site import Site
 
@@ -50,3 +52,14 @@ def test_one_replica_that_asks_for_the_whole_job_gets_one_full_restart():
     site.why = f"this is a rehearsal, and {WHOLE_JOB}"
     site.ask_again(1)
     assert [plan.scope for plan in site.state.plans] == ["full"]
+
+
+@pytest.mark.parametrize("by", ["operator", "script"])
+def test_restarts_that_were_asked_for_leave_a_fault_its_own(by):
+    site = Asking.training(max_full_restarts=3, spares=6)
+    for _ in range(3):
+        if by == "operator":
+            site.ask(records.FullRestart("a new setting"))
+        site.ask_again(*range(3 * (by == "script")))
+    site.break_gpu("h0", "h2", "h4")
+    assert [plan.trigger for plan in site.state.plans] == [by] * 3 + ["failure"]

@@ -126,3 +126,30 @@ def test_a_checkpoint_is_loaded_though_the_jobs_first_step_was_never_heard_of(is
     site.wait(3)
     site.break_gpu("h1", "h3")
     assert site.state.plans[-1].restore == site.saved
+
+
+@pytest.mark.parametrize("request_", [records.FullRestart("asked"), records.Evict(("h1", "h3"))])
+@pytest.mark.parametrize("silent", ["all", "h0"])
+def test_an_operators_plan_waits_to_hear_what_was_saved(request_, silent):
+    site = WithAFolder.training()
+    hosts = list(site._hosts)
+    site._hosts = [] if silent == "all" else hosts[1:]
+    site.wait(10 if silent == "all" else 0.1)
+    site.saved = Checkpoint(0, 5)
+    site.ask(request_)
+    if silent == "all":
+        site._hosts, site.found["h0"] = hosts, site.saved
+    site.wait(5)
+    assert site.state.plans[0].restore == site.saved
+
+
+def test_so_does_a_verdicts_plan_at_a_coordinator_that_hears_no_host():
+    site = WithAFolder.training()
+    site.operator("pause")
+    site.break_gpu("h1", "h3")
+    hosts, site._hosts = site._hosts, []
+    site.wait(10)
+    site.operator("resume")
+    site._hosts, site.found["h0"] = hosts, Checkpoint(0, 5)
+    site.wait(5)
+    assert site.state.plans[0].restore == Checkpoint(0, 5)

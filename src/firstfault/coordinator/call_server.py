@@ -104,6 +104,8 @@ class CallServer:
             self._finish(waiter, "done", [])
             return
         reason = self._core.quorum(self._machine.now()).waiting_for
+        if isinstance(call, calls.Submit) and (why := self._core.decider.why_held(call.request_id)):
+            reason = reason or f"A full restart must wait, as {why}."
         reason = reason or "The other coordinators did not answer in time."
         if isinstance(call, calls.Submit):
             self._core.cancel(call.request_id)

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from firstfault import records
 from firstfault.attribution import bundle as bundles
-from firstfault.attribution.case import Case, name_hosts
+from firstfault.attribution.case import Case
 from firstfault.attribution.recurrence import OF_LIVE_RANKS
 from firstfault.attribution.rules import conclude
 from firstfault.attribution.verdict import Finding, Verdict
@@ -244,8 +244,8 @@ class Incidents:
     def _awaits_a_writer(self, agenda: _Agenda, ruled_at_s: float, now: Now) -> str:
         if self._state.paused or not (isinstance(plan := agenda.plan, Plan) and plan.escalation):
             return ""
-        if silent := self._supplies.lookouts.awaited(ruled_at_s, now.mono_s):
-            return f"{name_hosts(silent)} may have just saved a checkpoint"
+        if why := self._supplies.lookouts.why_wait(ruled_at_s, now.mono_s):
+            return why
         return self._holds.for_a_writer(agenda.due, agenda.supply, now.mono_s)
 
     def _agenda(self, new: dict[int, Verdict], case: Case | None, now: Now) -> _Agenda:

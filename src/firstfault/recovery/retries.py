@@ -17,7 +17,7 @@ from itertools import islice
 
 from firstfault.attribution.verdict import Finding, Verdict
 from firstfault.job.view import Checkpoint
-from firstfault.records import Plan, Trigger
+from firstfault.records import Plan, Trigger, is_a_try
 from firstfault.recovery.state import JobState
 
 MAX_REPEATS = 2
@@ -82,7 +82,7 @@ class RestartCap:
             return None
         if policy.max_full_restarts:
             reason += f", and {repeats} full restarts have reached no new checkpoint"
-            tries = islice((each for each in self._tries() if each.scope == "full"), repeats)
+            tries = islice((each for each in self._tries() if is_a_try(each)), repeats)
             if self._roots_of(tries).isdisjoint(roots):
                 return Hold(reason, AFTER_A_FIX)
             # One of those tries kept this host for want of a spare, so one without it is no repeat.

@@ -356,7 +356,7 @@ class JobState(Identity):
                 changes.update(false_starts=view.false_starts + 1)
             else:
                 in_vain = not self.is_progress(plan.restore) and not plan.follows_progress
-                self.full_restarts = self.full_restarts + 1 if in_vain else 1
+                self.full_restarts = (self.full_restarts if in_vain else 0) + records.is_a_try(plan)
                 self.restarts += plan.trigger not in records.ASKED_FOR
             self._take(plan.restore)
             changes.update(lineage=plan.epoch, restore=plan.restore, ended=plan.ended)

@@ -4,7 +4,8 @@ Only the folder knows of it, and the folder cannot tell when a plan was made. Tw
 checkpoint is from before the plan, with no clock:
 
 - Another host has seen it there. While a writer is silent, other hosts' agents are asked to look.
-  A plan waits for that, unless every writer has been heard since its verdict.
+  A plan waits for that, unless every writer has been heard since its verdict or request.
+  A coordinator that hears no host learns of no look, so it makes no such plan.
 - Its writers had ended. Each signs its checkpoint, and a plan that follows a reboot lists those
   whose agents have said so. A host that is silent may be running still, so it is not listed.
 """
@@ -12,6 +13,7 @@ checkpoint is from before the plan, with no clock:
 from collections.abc import Mapping
 from math import inf
 
+from firstfault.attribution.case import name_hosts
 from firstfault.attribution.verdict import Verdict
 from firstfault.effects import Send
 from firstfault.observe.roster import Roster
@@ -42,7 +44,14 @@ class Lookouts:
         turns = range(self._turn, self._turn + min(LOOKERS, len(heard)))
         return [Send(heard[at % len(heard)], Ask(look_in=path)) for at in turns]
 
-    def awaited(self, since_s: float, now_s: float) -> list[str]:
+    def why_wait(self, since_s: float, now_s: float) -> str:
+        """Why a full restart that has been due since then might not name the last checkpoint."""
+        if self._state.job.elastic and self._roster.is_deaf(now_s):
+            return "no host is heard, and one may have saved a later checkpoint"
+        silent = self._awaited(since_s, now_s)
+        return f"{name_hosts(silent)} may have just saved a checkpoint" if silent else ""
+
+    def _awaited(self, since_s: float, now_s: float) -> list[str]:
         """The writers that have been silent since then, and too briefly for any look to be over."""
         state, roster = self._state, self._roster
         limit_s = roster.patience_s + LOOK_BEATS * roster.timing.heartbeat_s

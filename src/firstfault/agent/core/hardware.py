@@ -45,7 +45,8 @@ MAX_SERIES = 4096
 MAX_NOTED_CHARS = 500  # it goes into every report
 
 _GAUGE = re.compile(r"\b(DCGM_FI_\w+)\{(.*)\} (\d+)")
-_SERIES = re.compile(r'\b(?:gpu|pci_bus_id|err_code)="[^"]*"')
+_SERIES = re.compile(r'\b(?:gpu|pci_bus_id|GPU_I_ID|err_code)="[^"]*"')
+_INSTANCE = re.compile(r',GPU_I_ID="[^"]*"')  # which an earlier release did not remember
 _LAST_XID = "DCGM_FI_DEV_XID_ERRORS"  # its `err_code` only repeats its value
 _KILLS_NO_RANK = (DRAIN_ADVISED, ADAPTER_FAULT, "drive_failed")
 _OF_EVERY_SLICE = ("gpu_off_bus", "gsp_")  # a GPU has one link to its host, and one firmware
@@ -96,7 +97,9 @@ class Hardware:
 
     def _forget_replaced(self, shown: Gauge) -> None:
         if not int(shown.value) or _series(shown)[0] == _LAST_XID:
-            for each in [g for g in self._gauges if g != shown and _series(g) == _series(shown)]:
+            same = {shown, _of_the_whole_gpu(shown)}
+            series = set(map(_series, same))
+            for each in [g for g in self._gauges if g not in same and _series(g) in series]:
                 self._gauges.remove(each)
                 self.changed = True
 
@@ -177,7 +180,8 @@ class Hardware:
             return True
         self._gauges.append(shown)
         self.changed = True
-        return False
+        whole = _of_the_whole_gpu(shown)
+        return whole != shown and whole in self._gauges
 
     def may_be_old(self, reading: Reading, line: str) -> bool:
         """For an agent that is new here: whether it is a gauge that was not seen to change."""
@@ -222,6 +226,10 @@ def _weight(kind: str) -> int:
 def _gauge(line: str) -> Gauge | None:
     found = _GAUGE.search(line[:MAX_LINE_CHARS])
     return Gauge(found[1], ",".join(_SERIES.findall(found[2])), found[3]) if found else None
+
+
+def _of_the_whole_gpu(gauge: Gauge) -> Gauge:
+    return replace(gauge, series=_INSTANCE.sub("", gauge.series))
 
 
 def _series(gauge: Gauge) -> tuple[str, str]:

@@ -275,6 +275,9 @@ class Decider:
             return self.state.requests[request_id]
         return self._drafter.take_refusal(request_id)
 
+    def why_held(self, request_id: str) -> str:
+        return self._drafter.held_requests.get(request_id, "")
+
     def cancel(self, request_id: str) -> None:
         self._drafter.cancel(request_id)
         if self._draft and self._draft.request_id == request_id:

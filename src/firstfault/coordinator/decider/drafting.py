@@ -64,7 +64,8 @@ class Drafter:
         self._diagnosing = Diagnosing(state, roster, supplies, first_job)
         self._ending = JobEnd(state, roster)
         self._upkeep = Upkeep(state, roster, supplies, first_job, sit_outs.apart)
-        self._requests: dict[str, tuple[Request, str]] = {}  # by id, each with who asked
+        self._requests: dict[str, tuple[Request, str, float]] = {}  # by id: who asked, and when
+        self.held_requests: dict[str, str] = {}  # by id: why each waits
         self._refusals: dict[str, Refused] = {}
 
     @property
@@ -102,25 +103,33 @@ class Drafter:
         self.forget_recorded_requests()
 
     def next_entry(self, by: str, now: Now) -> Entry | None:
-        if record := self._urgent_record(now):
+        self.held_requests = {}
+        if (record := self._urgent_record(now)) and not self._why_wait(record, -inf, now):
             return Entry(record=self._with_closings(record, now), by=by, wall_ns=0)
-        for request_id, (request, actor) in list(self._requests.items()):
+        for request_id, (request, actor, at_s) in list(self._requests.items()):
             try:
                 record = self._with_closings(self._resolve(request, now), now)
-                return Entry(record=record, by=by, wall_ns=0, actor=actor, request_id=request_id)
             except Refused as refusal:
                 self._refusals[request_id] = refusal
                 del self._requests[request_id]
-        if record := self._routine_record(now):
+                continue
+            if not (why := self._why_wait(record, at_s, now)):
+                return Entry(record=record, by=by, wall_ns=0, actor=actor, request_id=request_id)
+            self.held_requests[request_id] = why
+        if (record := self._routine_record(now)) and not self._why_wait(record, -inf, now):
             return Entry(record=record, by=by, wall_ns=0)
         return None
+
+    def _why_wait(self, record: Record, since_s: float, now: Now) -> str:
+        is_full = (plan := records.plan_of(record)) and plan.scope == "full"
+        return self._supplies.lookouts.why_wait(since_s, now.mono_s) if is_full else ""
 
     def request(self, request: Request, request_id: str, actor: str, now: Now) -> None:
         """Raises Refused if it would be refused now. It is checked again when its turn comes."""
         if len(self._requests) + len(self._refusals) >= MAX_REQUESTS:
             raise Refused(f"{MAX_REQUESTS} requests are already waiting")
         self._resolve(request, now)
-        self._requests[request_id] = request, actor
+        self._requests[request_id] = request, actor, now.mono_s
 
     def take_refusal(self, request_id: str) -> Refused | None:
         return self._refusals.pop(request_id, None)
