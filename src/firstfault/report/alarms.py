@@ -8,6 +8,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from firstfault.pool.diagnoses import Wanted
 from firstfault.recovery.replicas import State
 from firstfault.recovery.state import JobState
 from firstfault.report import words
@@ -52,11 +53,23 @@ def recorded(state: JobState) -> Iterator[Alarm]:
         yield Alarm("parked", text, vacant)
 
 
+def awaited_tests(state: JobState, live: Live) -> dict[str, Wanted]:
+    """Of the suspects that have kept their places. A pass lets the job restart."""
+    return {
+        host: wanted
+        for host, why in state.aside.items()
+        if why.standing == "suspect" and host in state.places and host not in live.unheard_s
+        if not state.paused and (wanted := state.hosts.diagnoses.wanted(host)) is not None
+    }
+
+
 def seen(state: JobState, live: Live) -> Iterator[Alarm]:
     """Those that follow from what one coordinator hears."""
     if not state.running:
         return
-    if live.blocked and (held := state.held()):
+    # Tests that have shown nothing are tried again without end, so only the first put this off.
+    may_mend = any(not wanted.tries for wanted in awaited_tests(state, live).values())
+    if live.blocked and (held := state.held()) and not may_mend:
         yield Alarm("no_plan", f"Incident {held[-1].number} has no plan: {live.blocked}.")
     if live.checkpoint_trouble:
         yield Alarm("checkpoints", f"Checkpoints are failing: {live.checkpoint_trouble}.")

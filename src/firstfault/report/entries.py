@@ -19,7 +19,8 @@ def describe(entry: records.Entry, incidents: int) -> str:
     plan = records.plan_of(entry.record)
     text = _record_text(entry.record, incidents)
     closings = map(words.closing_line, records.closings_of(entry.record))
-    return "; ".join(filter(None, [text, words.plan_line(plan) if plan else "", *closings]))
+    planned = words.plan_line(plan, isinstance(entry.record, records.Replan)) if plan else ""
+    return "; ".join(filter(None, [text, planned, *closings]))
 
 
 def hosts_of(record: records.Record, state: JobState) -> Iterable[str]:

@@ -95,7 +95,7 @@ def _condition(state: JobState, live: Live | None) -> Condition:
     moving = _is_moving(state, live)
     blocked = live and live.blocked and state.held() and not state.paused
     if blocked and (moving is False or not state.job.elastic):
-        return "stalled" if live and _tests_a_holder(state, live) else "held"
+        return "stalled" if live and alarms.awaited_tests(state, live) else "held"
     if state.view.stopping:
         return "stopping"
     starting = state.replicas.unproven.issuperset(state.view.members(state.job))
@@ -108,15 +108,6 @@ def _condition(state: JobState, live: Live | None) -> Condition:
     if live and live.quiet_s:
         return "quiet"
     return "degraded" if state.view.healing or state.view.parked or _joining(state) else "training"
-
-
-def _tests_a_holder(state: JobState, live: Live) -> bool:
-    """Whether a suspect that has kept its place is due its tests. A pass lets the job restart."""
-    return any(
-        why.standing == "suspect" and state.hosts.diagnoses.wanted(host) is not None
-        for host, why in state.aside.items()
-        if host in state.places and host not in live.unheard_s
-    )
 
 
 def _is_moving(state: JobState, live: Live | None) -> bool | None:
@@ -255,9 +246,13 @@ def _peers_store_troubles(quorum: Quorum) -> list[str]:
 def _job_attention(state: JobState, live: Live | None) -> Iterator[str]:
     held = state.held()
     unexplained = [] if live and live.blocked else held  # that has an alarm
-    if stuck := [each for each in unexplained if any(map(has_record, each.verdict.findings))]:
+    # A coordinator that is not blocked makes the plan by itself, after a save or a last word.
+    will_plan = live and not (state.paused or state.job.policy.observe_only)
+    stuck = [each for each in unexplained if any(map(has_record, each.verdict.findings))]
+    if stuck and not will_plan:
         yield from (f"Incident {each.number} has no plan: {each.held}." for each in stuck)
-    elif live and live.moving is False and any(not each.verdict.hosts for each in unexplained):
+    is_still = live and live.moving is False and not stuck
+    if is_still and any(not each.verdict.hosts for each in unexplained):
         yield (
             "No rank moves, and no host stands out. Unless the job is saving or evaluating, "
             "check what its hosts share, such as storage. If that is sound, run "
@@ -334,6 +329,10 @@ def _notes(
         and not (state.paused or live.blocked)
     ):
         found.append(f"{live.waiting_for[0].upper()}{live.waiting_for[1:].rstrip('.')}.")
+    if live and live.blocked and (tested := alarms.awaited_tests(state, live)):
+        found.append(
+            f"The restart waits for the tests of {hostlist.brief(tested)}, or for a spare."
+        )
     slow = live.slow if live else ()
     for each in slow[:MAX_SLOW_HOSTS]:
         cost = f", and adds {words.seconds(each.delay_s)} to each step" if each.delay_s else ""

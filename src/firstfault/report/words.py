@@ -9,10 +9,17 @@ from firstfault.attribution.verdict import Verdict, faulty_hosts
 from firstfault.job import hostlist
 
 if TYPE_CHECKING:  # `classify` and `analyze` use this file, and need none of the coordinator
-    from firstfault.records import Closing, FollowUp, Plan
+    from firstfault.records import Closing, Escalation, FollowUp, Plan
     from firstfault.report.models import Cost
 
 ROUGH_SHARE = 0.1  # a margin is shown if it is more than this share of its figure
+_ESCALATIONS: dict[Escalation, str] = {
+    "closure_is_whole_job": "no part of the job can restart alone",
+    "no_live_holder": "no other replica holds the state",
+    "below_min_replicas": "too few replicas would train on",
+    "no_root": "there is no root to replace",
+    "operator": "an operator asked",
+}
 
 
 def count(number: int, noun: str) -> str:
@@ -97,13 +104,14 @@ def _are(hosts: Collection[str]) -> str:
     return f"{hostlist.brief(hosts)} {'is' if len(hosts) == 1 else 'are'}"
 
 
-def plan_line(plan: Plan) -> str:
-    """What a plan does, in one sentence."""
+def plan_line(plan: Plan, follows_its_reason: bool = False) -> str:
+    """What a plan does, in one sentence. After its reason, an escalation needs only its name."""
     if plan.scope == "full":
         # With no checkpoint of ours, an unchanged script may still load one of its own.
         start = f" from the checkpoint of step {plan.restore.step}" if plan.restore else ""
         start += (" or a later one" if start else " from any checkpoint") * plan.or_later
-        acts = [f"full restart{start} ({plan.escalation})"]
+        why = plan.escalation and _ESCALATIONS[plan.escalation]
+        acts = [f"full restart{start} ({plan.escalation if follows_its_reason else why})"]
     else:
         started = [replica for replica in plan.replicas if replica not in plan.parked]
         acts = [f"restart {replicas(started)}"] if started else []
