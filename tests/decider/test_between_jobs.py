@@ -43,6 +43,23 @@ def test_a_stop_ends_a_held_job_whose_rank_hangs_on_a_dead_gpu(ranks, ended, sto
     assert (site.state.ended or None, site.state.checkpoint.step) == (ended, 40)
 
 
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_a_stop_asks_no_replica_to_save_while_a_slow_step_may_yet_end(is_paused):
+    site = Site.training(spares=0)
+    site.stop()
+    site.start(min_replicas=3, timing=replace(site.job.timing, collective_timeout_s=600))
+    site.load(0, 1, 2)
+    site._duty = lambda *each: replace(Site._duty(site, *each), step=40, moving=False)
+    if is_paused:
+        site.ask(records.Pause())
+    site.post("h2")
+    site.wait(3)
+    site.ask(records.StopJob())
+    assert (site.state.rescue_step, site.state.running) == (0, True)
+    site.wait(site.state.job.timing.stall_limit_s)
+    assert (site.state.rescue_step, site.state.ended) == (40, "stopped")
+
+
 def test_a_stop_has_the_survivors_save_though_plans_are_paused():
     site = Site.training(spares=0)
     site.stop()

@@ -15,7 +15,6 @@ Taking every fatal record for a lost replica would be shorter, but its ranks may
 has those two sound uses as well. `tests/bugs/blame/stop_beside_a_hung_rank.py` now ends with every step saved.
 
 **A wrong first try** ended the job as soon as nothing moved. An independent model tester showed (core-s2) that one slow step then cost the
-script its last lines. The same test has that. Its form with `--paused` is still open, and came with the fix of tools-q4: a stop under a pause
-now asks a replica to save, and the ranks then never reach their vote. We kept that fix, since without it trained steps are lost.
+script its last lines. The same test has that. Its form with `--paused` had [another cause](a-stop-asked-for-a-needless-save.md).
 
 **What stays.** A hang with no record may resume, so `stop` waits for the job's time-out. So it does if no replica can save. `stop --now` ends both.

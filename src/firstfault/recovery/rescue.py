@@ -17,11 +17,14 @@ from firstfault.recovery.planner import leaves_survivors
 from firstfault.recovery.retries import Hold
 from firstfault.recovery.state import JobState
 
+STEPS_TO_VOTE = 3  # within which ranks that move have acted on a stop
+
 
 class Rescues:
     def __init__(self, state: JobState, roster: Roster) -> None:
         self._state, self._roster = state, roster
         self._since_s: dict[tuple[int, int], float] = {}  # by lineage and the step to be saved
+        self._stops_s: dict[int, float] = {}  # by lineage, since when a held job is to stop
 
     def wanted(
         self,
@@ -39,7 +42,7 @@ class Rescues:
         if not (rolls_back or lost.issuperset(state.replicas.holders)):
             return None
         savers = state.replicas.sitting.keys() - lost
-        if _lacks_replicas(state, plan, lost):
+        if _lacks_replicas(state, plan, lost) and not self._may_vote(verdicts, plan, supply, now_s):
             survivors = state.replicas.holders - lost - state.replicas_on(state.aside)
             savers |= survivors & {state.view.rescuer} or survivors  # the others may train on
         step, replica = max(((self._step_held(r, now_s), r) for r in savers), default=(0, 0))
@@ -54,6 +57,29 @@ class Rescues:
         self._since_s = {key: self._since_s.get(key, now_s)}
         is_worth_it = now_s - self._since_s[key] < min(gain_s, timing.collective_timeout_s)
         return records.Rescue(replica, step) if is_worth_it else None
+
+    def _may_vote(
+        self,
+        verdicts: Collection[Verdict],
+        plan: records.Plan | Hold | None,
+        supply: Supply,
+        now_s: float,
+    ) -> bool:
+        """Whether ranks that outlive a fatal record may yet stop and save by themselves.
+
+        A replica that is asked to save gives up its step, and then no rank gets to that vote.
+        """
+        view, motion, timing = self._state.view, self._roster.motion, self._roster.timing
+        if not (isinstance(plan, Hold) and view.stopping) or view.rescuer is not None:
+            return False
+        self._stops_s = {view.lineage: self._stops_s.get(view.lineage, now_s)}
+        limit_s = max(timing.stall_limit_s, STEPS_TO_VOTE * motion.step_s(timing))
+        return (
+            all(finding.trouble == "broken" for each in verdicts for finding in each.findings)
+            and not (supply.timed_out or any(map(view.trains, supply.dead)))
+            and now_s - motion.moving_at_s < timing.stall_limit_s
+            and now_s - self._stops_s[view.lineage] < limit_s
+        )
 
     def _step_held(self, replica: int, now_s: float) -> int:
         """0 unless all its ranks have applied one step, and have not stopped in the next.
