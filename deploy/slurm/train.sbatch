@@ -188,6 +188,14 @@ requeue_if_set_down() {
   if ((restarts)); then scontrol requeue "$own"; fi
 }
 
+# With this script's node lost, nobody else records a cancellation or the time limit.
+# shellcheck disable=SC2317
+stop_if_headless() {
+  [[ $(record "$SLURM_JOB_ID") =~ JobState=(COMPLETING|CANCELLED|TIMEOUT).*BatchHost=([^[:space:]]+) &&
+    $(scontrol show node "${BASH_REMATCH[2]}") == *State=DOWN* ]] || return 0
+  stop_now
+}
+
 # Slurm kills a node's ranks when its task ends. So the task outlives an agent that crashes, and
 # after SIGTERM it waits for the ranks, which may be saving, until Slurm's KillWait is over.
 # shellcheck disable=SC2317
@@ -210,7 +218,10 @@ task() {
       return 1
     fi
   done
-  if [[ ${deputy:-} ]]; then requeue_if_set_down; fi
+  if [[ ${deputy:-} ]]; then
+    requeue_if_set_down
+    stop_if_headless
+  fi
   while has_ranks; do sleep 0.2; done
 }
 
@@ -221,7 +232,8 @@ fi
 make_way
 if [[ $reason ]]; then give_up "$reason"; fi
 export elastic restarts own
-export -f say look runs record is_preempted await_the_end save_in_time requeue_if_set_down task
+export -f say look runs record is_superseded stop_now is_preempted await_the_end save_in_time \
+  requeue_if_set_down stop_if_headless task
 srun --ntasks-per-node=1 --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0 \
   bash -c 'task "$@"' task "${script[@]}" &
 agents=$!

@@ -265,6 +265,15 @@ def test_another_node_requeues_a_job_whose_first_was_set_down(
     assert [line.split()[0] for line in made] == calls
 
 
+@pytest.mark.parametrize(
+    ("job", "node", "calls"),
+    [("COMPLETING", "DOWN", ["stop"]), ("RUNNING", "DOWN", []), ("COMPLETING", "IDLE", [])],
+)
+def test_another_node_ends_a_cancelled_job_whose_first_was_lost(url, tmp_path, job, node, calls):
+    made = calls_once_the_script_is_killed(tmp_path, f"0:0 JobState={job} State={node}", True)
+    assert [line.split()[0] for line in made] == calls
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="SIGTERM has ended the ranks")
 def test_a_job_whose_first_node_was_set_down_is_asked_to_save(url, tmp_path):
     assert "stop --yes --wait 0" in calls_once_the_script_is_killed(

@@ -61,6 +61,16 @@ def test_a_job_that_loses_its_first_node_saves_before_its_time_limit(partition):
     partition.until("it saves", lambda: "(stopped)" in partition.status()["headline"])
 
 
+def test_a_job_that_is_cancelled_after_it_lost_its_first_node_has_ended(partition):
+    job = partition.submit()
+    partition.until("a checkpoint is recorded", lambda: partition.status()["checkpoint_step"])
+    partition.cut_power("h0")
+    partition.until("Slurm knows", lambda: partition.nodes()["h0"].startswith("down"))
+    partition.slurm("scancel", job)
+    partition.until("the job is gone", lambda: partition.state(job) == "CANCELLED")
+    assert partition.status()["condition"] == "ended"
+
+
 def test_a_job_whose_first_node_is_set_down_is_requeued_and_resumes(partition):
     job = partition.submit(steps=200)
     partition.until("a checkpoint is recorded", lambda: partition.status()["checkpoint_step"])
