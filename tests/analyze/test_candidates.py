@@ -39,6 +39,14 @@ def test_a_silent_culprit_in_a_shared_file_or_after_a_restart(tmp_path, kind, se
     assert verdict.outcome == "ambiguous" and job.culprits <= set(verdict.hosts) < set(job.hosts)
 
 
+@pytest.mark.parametrize("seed", [2, 22, 113, 200, 239])
+def test_a_host_that_did_not_wait_in_the_last_start_is_a_candidate(tmp_path, seed):
+    KINDS["a_restart_moves_ranks_and_appends"](job := Job(seed))
+    verdict = analyze(job.write(tmp_path)).verdict
+    assert verdict.outcome == "ambiguous" and job.culprits <= set(verdict.hosts)
+    assert set(verdict.hosts) <= job.culprits | {job.one}  # which broke the first start
+
+
 @pytest.mark.parametrize(("own", "other"), [(2, 4), (1, 2), (2, 3), (2, 99)])
 def test_one_report_of_another_version_gives_both_ends_if_it_counts_the_jobs_ranks(
     tmp_path, own, other

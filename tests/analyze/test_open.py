@@ -60,7 +60,7 @@ def test_a_gpu_that_faults_on_the_memory_of_a_peer_whose_kill_is_reported_late(t
 
 @is_open("a file that hosts share does not show which of them said nothing")
 @pytest.mark.parametrize(
-    ("kind", "seed"), [("a_monitor_kills_a_waiter", 28), ("a_restart_moves_ranks_and_appends", 2)]
+    ("kind", "seed"), [("a_monitor_kills_a_waiter", 28), ("a_restart_moves_ranks_and_appends", 18)]
 )
 def test_a_silent_culprit_in_a_shared_file(tmp_path, kind, seed):
     KINDS[kind](job := Job(seed))

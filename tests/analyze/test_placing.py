@@ -5,7 +5,9 @@ import json
 
 import pytest
 
+from firstfault.agent.shell.launch import mark_the_job
 from firstfault.analyze.report import analyze
+from firstfault.job.view import View
 from tests.analyze.arrangements import one_pod_after_another
 from tests.analyze.collected import HOSTS, nccl, raised, reset, started, steps, torchrun, under, xid
 from tests.analyze.incidents import Incident
@@ -55,6 +57,23 @@ def test_a_rank_that_the_last_job_lacks_is_not_one_that_trained_on(tmp_path, las
         "agents/h2/logs/rank-2-g1.log": steps(last_step) + raised("IndexError: 1", 2),
     }
     assert judged(tmp_path, files) == ("attributed", (f"h{rank}",))
+
+
+@pytest.mark.parametrize(("first_epoch", "rank"), [(4, 0), (1, 2)])
+def test_an_agents_mark_shows_where_the_last_job_began(tmp_path, first_epoch, rank):
+    """No rank logs a step. Rank 2 is of an earlier job, or has trained on through a restart."""
+    files = {
+        "agents/h0/logs/rank-0-g1.log": reset(0),
+        "agents/h0/logs/rank-0-g4.log": raised("KeyError: 1", 0) if rank == 0 else reset(0),
+        "agents/h1/logs/rank-1-g4.log": reset(1),
+        "agents/h2/logs/rank-2-g1.log": raised("IndexError: 1", 2),
+    }
+    folder = saved(tmp_path, files)
+    for host, epoch in (("h0", 1), ("h2", 1), ("h0", first_epoch), ("h1", first_epoch)):
+        mark_the_job(folder / "agents" / host / "logs", View(ledger=77, first_epoch=epoch))
+    verdict = analyze(folder).verdict
+    assert (verdict.outcome, verdict.hosts) == ("attributed", (f"h{rank}",))
+    assert len([*folder.rglob("*.began")]) == 3
 
 
 def test_a_node_whose_clock_is_slow_keeps_its_logs_in_a_folder_that_jobs_share(tmp_path):

@@ -4,7 +4,7 @@ import pytest
 
 from firstfault.analyze.report import analyze
 from tests.analyze.additions import ECC, an_earlier_launch, an_earlier_preemption, with_addition
-from tests.analyze.collected import HOSTS, raised, reset, timed_out, torchrun
+from tests.analyze.collected import HOSTS, raised, reset, steps, timed_out, torchrun
 from tests.analyze.outright import LAYOUTS, score
 from tests.analyze.test_collected import saved
 from tests.analyze.test_innocents import BROKEN, at_hour, judged
@@ -78,6 +78,22 @@ def test_an_arrays_tasks_are_runs_of_their_own_if_a_rank_speaks_in_two(tmp_path,
         "slurm-500_10.out": reset(0) + raised("KeyError: 1", 1) if is_a_chain else reset(1),
     }
     assert analyze(saved(tmp_path, files)).verdict.ranks == ((1,) if is_a_chain else (0,))
+
+
+@pytest.mark.parametrize("nodes", [2, 4])
+def test_a_restart_that_moves_ranks_makes_no_array_of_one_jobs_nodes(tmp_path, nodes):
+    """As `srun --output=slurm-%j_%n.out` names them."""
+
+    def start(node, rank, hour):
+        ended = raised(ECC, rank) if (node, hour) == (0, 11) else reset(rank)
+        return steps(100 * hour, hour) + ended
+
+    files = {
+        f"slurm-500_{node}.out": start(node, node, 9) + start(node, (node + 1) % nodes, 11)
+        for node in range(nodes)
+    }
+    report = analyze(saved(tmp_path, files))
+    assert (report.skipped, report.verdict.ranks) == ([], (1,))
 
 
 def test_a_host_that_raised_is_a_candidate_though_no_line_settles_its_ranks(tmp_path):

@@ -5,7 +5,7 @@ is weakened if a sound host could have left the same files. Nothing here convict
 """
 
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import get_args
 
@@ -13,15 +13,17 @@ from msgspec.structs import replace
 
 from firstfault.analyze.accusers import Accusers
 from firstfault.analyze.evidence import Evidence
-from firstfault.analyze.identities import Identities
+from firstfault.analyze.identities import Identities, Line
 from firstfault.analyze.layout import UNNAMED
 from firstfault.analyze.log_positions import quiet_hosts
 from firstfault.analyze.records import Record
+from firstfault.analyze.stories import TIMED_OUT
 from firstfault.attribution.case import MAX_AMBIGUOUS_HOSTS, count_hosts, name_hosts
 from firstfault.attribution.results import NOBODY
 from firstfault.attribution.verdict import Finding, Link, Outcome, Verdict, common_claim
 
 MANY_HOSTS = 3  # two do break together by chance
+MAX_GONE = 3
 
 # A switch, a cable, the network or a kernel's bug leaves these on a sound machine.
 _OF_SOUND_MACHINES = frozenset(("node_failure", "port_down", "gid_changed", "kernel_panic"))
@@ -82,6 +84,8 @@ class _Doubts:
         doubts = list(self._doubts(finding, record)) if finding.hosts else []
         if finding.outcome == "unattributed":
             doubts += self._failed_in_some_start()
+        if all(host.startswith(UNNAMED) for host in finding.hosts):
+            doubts[:0] = self._gone_in_some_start(doubts)
         if not doubts:
             return finding
         doubt = max(doubts, key=lambda each: _STRENGTH.index(each.outcome))
@@ -178,6 +182,29 @@ class _Doubts:
             because = f"{name_hosts(hosts)} failed in a start that may be the last"
             link = Link("record", hosts[0], failed[hosts[0]].quoted)
             yield _Doubt("ambiguous", because, _CHECK_START, hosts, link)
+
+    def _gone_in_some_start(self, others: Sequence[_Doubt]) -> list[_Doubt]:
+        """A host that vanished or died after a restart may have no line to tie it to its ranks."""
+        lines, names = self._identities.lines, self._identities.names
+        steps = [x.stamp for x in lines if x.kind == "progress" and x.stamp]
+        if not (steps and self._stories.starts.are_several) or any(x.hosts for x in others):
+            return []
+        last_step = max(steps, key=lambda each: each.since(steps[0]))
+        since = [
+            x for x in lines if x.role != "benign" and x.stamp and x.stamp.since(last_step) > 0
+        ]
+
+        def hosts_of(some: Iterable[Line]) -> set[str]:
+            return {names.of_file(x.log.path) or x.who.host for x in some}
+
+        there = hosts_of(since) - hosts_of(x for x in since if x.role == "software")
+        ran = hosts_of(x for x in lines if x.kind in ("started", "progress") or x.note.is_exit)
+        gone = tuple(host for host in names.hosts if host in ran and host not in there)
+        is_few = 0 < len(gone) <= min(MAX_GONE, len(there))
+        if not (is_few and any(x.kind in TIMED_OUT for x in since)):
+            return []
+        because = f"{name_hosts(gone)} did not wait with the rest as the last start failed"
+        return [_Doubt("ambiguous", because, _CHECK_START, gone)]
 
     def _shared(self, record: Record) -> Iterator[_Doubt]:
         """What most hosts report says more of what they share than of any of them."""

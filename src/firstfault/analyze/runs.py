@@ -18,6 +18,7 @@ RUNS_APART_S = 600
 ZONES_APART_S = 15 * 3600  # the most that two programs' stamps for one moment differ by
 
 _LAUNCH = re.compile(r"_[a-z\d_]{8}/attempt_\d")
+_JOB_MARK = re.compile(r"(?:^|/)job-(?P<ledger>[\da-f]+)-g(?P<generation>\d{1,9})\.began$")
 _PREVIOUS = re.compile(r"(?<![a-z])prev(?:ious)?(?![a-z])")
 _DIGITS = re.compile(r"\d+")
 _OF_A_START = ("launched", "started", "progress", "launcher_summary")
@@ -29,6 +30,7 @@ def keep_one_run(collected: Collected) -> None:
     _keep_latest_job(collected)
     _keep_latest_launches(collected)
     _keep_one_attempt(collected)
+    _keep_generations_of_one_job(collected)
     _keep_latest_generations(collected)
     _keep_latest_containers(collected)
     _keep_logs_of_one_time(collected)
@@ -110,19 +112,49 @@ def _node(path: str) -> str:
 def _keep_latest_job(collected: Collected) -> None:
     latest = max((int(log.named.get("job", 0)) for log in collected.logs), default=0)
     _keep(collected, "job", lambda log: latest)
-    # An array's tasks are runs of their own if a rank speaks in two, and else one run's nodes.
-    ranks: dict[int, set[int | None]] = defaultdict(set)
-    for log in (x for x in collected.logs if "of_array" in x.named):
-        ranks[int(log.named["of_array"])] |= {x.who.rank for x in log.notes} - {None}
-    if sum(map(len, ranks.values())) > len(set().union(*ranks.values())):
-        _keep(collected, "of_array", lambda log: max(ranks))
+    tasks = [log for log in collected.logs if "of_array" in log.named]
+    if _are_runs(tasks):
+        last = max(int(log.named["of_array"]) for log in tasks)
+        _keep(collected, "of_array", lambda log: last)
+
+
+def _are_runs(tasks: list[Log]) -> bool:
+    """Whether slurm-N_K are an array's runs. One run's nodes also pass a rank on, at a restart."""
+    homes: dict[int, set[str]] = defaultdict(set)  # by rank
+    for log in tasks:
+        for rank in {note.who.rank for note in log.notes}:
+            if rank is not None:
+                homes[rank].add(log.named["of_array"])
+    most = max(map(len, homes.values()), default=0)
+    if most < 2 or 3 * most <= 2 * len(set().union(*homes.values())):
+        return False
+    last = max(tasks, key=lambda log: int(log.named["of_array"]))
+    return not any(
+        _overlap(log, last) for log in tasks if log.named["of_array"] != last.named["of_array"]
+    )
+
+
+def _overlap(one: Log, other: Log) -> bool:
+    if not (one.began and one.ended and other.began and other.ended):
+        return False
+    return min(one.ended.since(other.began), other.ended.since(one.began)) > CLOCK_SLACK_S
+
+
+def _keep_generations_of_one_job(collected: Collected) -> None:
+    """Each agent marks the generation in which its latest job began. A new ledger counts anew."""
+    marks = filter(None, (_JOB_MARK.search(each.path) for each in collected.skipped))
+    begun = {(mark["ledger"], int(mark["generation"])) for mark in marks}
+    if len(dict(begun)) == 1:
+        _, first = max(begun)
+        logs = (log for log in collected.logs if "generation" in log.named)
+        _leave_out(collected, {log.path for log in logs if int(log.named["generation"]) < first})
 
 
 def _keep_latest_generations(collected: Collected) -> None:
     """A replica restarts by itself, so each rank has a latest generation of its own.
 
-    But a rank that a later job lacks has one too. It got no further than the logs of that
-    generation which were replaced, and not to where the newest did.
+    But a rank that a later job lacks has one too, where no mark was collected. It got no
+    further than the logs of that generation which were replaced, and not to where the newest did.
     """
     logs = [(x, int(x.named["generation"])) for x in collected.logs if "generation" in x.named]
     latest: dict[str | None, int] = defaultdict(int)

@@ -11,7 +11,7 @@ import os
 import signal
 import subprocess
 from collections.abc import Callable, Collection, Mapping, Sequence
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from pathlib import Path
 from typing import Protocol, runtime_checkable
 
@@ -112,6 +112,7 @@ class Subprocesses:
             asyncio.get_running_loop().call_soon(on_exit, -signal.SIGTERM)
             return
         job, view = _orders(assignment)
+        mark_the_job(Path(assignment.log_path).parent, view)
         port = rendezvous.master_port(self._config.agent.master_port, self._first_port, job, view)
         environment = self._environment | self._torch_variables(assignment, job, view, port)
         environment |= assignment.environment()
@@ -296,6 +297,15 @@ class Subprocesses:
         if not job.elastic:
             variables[files.STORE_VARIABLE] = port
         return {name: str(value) for name, value in variables.items()}
+
+
+def mark_the_job(logs: Path, view: View) -> None:
+    """For `analyze`. An earlier job's log is otherwise like that of a replica that trained on."""
+    mark = logs / f"job-{view.ledger:x}-g{view.first_epoch}.began"
+    with suppress(OSError):  # the rank can do without
+        mark.touch()
+        for earlier in set(logs.glob("job-*.began")) - {mark}:
+            earlier.unlink()
 
 
 def _copy(copier: Copier) -> None:
