@@ -14,7 +14,7 @@ import uvloop
 
 from firstfault.agent.shell import follow as follow_module
 from firstfault.agent.shell import host as host_module
-from firstfault.agent.shell.follow import KernelFollower
+from firstfault.agent.shell.follow import START, KernelFollower, backlog
 from firstfault.job.view import View
 from tests.agent.driver import PORT_DOWN, XID_79, orders
 from tests.agent.test_host import cluster_in
@@ -211,6 +211,62 @@ def test_a_record_from_long_before_the_boot_convicts_nobody(tmp_path, monkeypatc
     monkeypatch.setattr(psutil, "boot_time", lambda: time.time() - 60)
     dated = f"{datetime.fromtimestamp(psutil.boot_time() - before_s)} {XID_79}"
     assert is_broken_after_a_reboot(tmp_path, monkeypatch, name, dated) == (before_s == 120)
+
+
+@pytest.mark.parametrize("name", ["monitor.log", "s0/kern.log"])
+@pytest.mark.parametrize(
+    ("record", "counts"),
+    [
+        ("amdgpu 0000:3b:00.0: amdgpu: 2 uncorrectable hardware errors detected in umc", True),
+        ("mce: [Hardware Error]: CPU 3: Machine Check Exception: 5 Bank 7", False),
+    ],
+)
+def test_any_gpus_record_outlasts_a_reboot(tmp_path, monkeypatch, name, record, counts):
+    assert is_broken_after_a_reboot(tmp_path, monkeypatch, name, f"s0 kernel: {record}") == counts
+
+
+@pytest.mark.parametrize("east_h", [-8, 0, 5.5])
+@pytest.mark.parametrize("before_s", [-30, 7200])
+def test_a_logs_last_line_shows_its_zone(tmp_path, monkeypatch, east_h, before_s):
+    def dated(at_s, text):
+        return f"{datetime.fromtimestamp(at_s + east_h * 3600)} {text}\n"
+
+    async def scenario():
+        return backlog(log, START, lambda line: "Xid" in line, lambda: None)[0]
+
+    booted_s, log = time.time() - 60, tmp_path / "monitor.log"
+    monkeypatch.setattr(psutil, "boot_time", lambda: booted_s)
+    log.write_text(dated(booted_s - before_s, XID_79) + dated(time.time(), "all is well"))
+    assert len(uvloop.run(scenario())) == (before_s < 0)
+
+
+@pytest.mark.parametrize(
+    ("gauge", "counts"), [("XID_ERRORS{%s} 79", True), ("ROW_REMAP_FAILURE{%s} 1", False)]
+)
+def test_a_reboot_resets_a_gauge_though_no_zero_is_shown(tmp_path, monkeypatch, gauge, counts):
+    def scrape(text):
+        with log.open("a") as file:
+            file.write("DCGM_FI_DEV_" + gauge % 'gpu="0",Hostname="s0"' + f"\n{text}\n")
+
+    async def scenario():
+        async with cluster_in(tmp_path, logs=[log]) as cluster:
+            agent = await cluster.start("s0")
+            cluster.tell("s0", orders())
+            await until(lambda: cluster.beats["s0"].slot)
+            scrape("first")
+            await until(cluster.faults)
+            agent.close()
+            monkeypatch.setattr(host_module, "boot_id", lambda: "the next")
+            (await cluster.start("s0")).close()
+            await cluster.start("s0")
+            cluster.tell("s0", orders(5, released={"s0": 5}))
+            await until(lambda: cluster.beats["s0"].slot == 5 and cluster.beats["s0"].healthy)
+            scrape("second scrape")
+            await until(lambda: cluster.found("second scrape"))
+            assert any(event.slot == 5 for event in cluster.faults()) == counts
+
+    (log := tmp_path / "dcgm.log").touch()
+    uvloop.run(scenario())
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a broken host leaves the same log")

@@ -175,6 +175,24 @@ def test_another_hosts_rotated_log_in_a_subfolder_is_not_read(tmp_path):
     assert read_around(log, change) == (log.lines, 1)
 
 
+@pytest.mark.parametrize("suffix", ["0", "-2"])
+@pytest.mark.parametrize("start", [START, None], ids=["rotated", "empty at first"])
+def test_a_log_whose_name_only_begins_alike_is_not_read(tmp_path, suffix, start):
+    """As gpu10's is to gpu1's."""
+    log, other = Log(tmp_path), tmp_path / f"kern.log{suffix}"
+    other.write_text("of another host\n")
+    log.write(bool(start))
+
+    def change():
+        if start:
+            log.rotate("rename")
+        with other.open("a") as file:
+            file.write("its Xid\n")
+        log.write(1)
+
+    assert read_around(log, change, restarts=False, start=start) == (log.lines, 0)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing says where it went")
 def test_a_file_that_was_rotated_out_of_the_logs_folder_is_read(tmp_path):
     (tmp_path / "log").mkdir()

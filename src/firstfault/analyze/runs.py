@@ -11,11 +11,10 @@ from firstfault.analyze.collect import Collected, Skipped
 from firstfault.analyze.dumps import Dump
 from firstfault.analyze.logfile import Log
 from firstfault.analyze.names import Names
-from firstfault.evidence.logs.stamps import CLOCK_SLACK_S, Stamp
+from firstfault.evidence.logs.stamps import CLOCK_SLACK_S, ZONES_APART_S, Stamp
 
 # PyTorch's default time-out. The ranks of one run all block much sooner after the first does.
 RUNS_APART_S = 600
-ZONES_APART_S = 15 * 3600  # the most that two programs' stamps for one moment differ by
 
 _LAUNCH = re.compile(r"_[a-z\d_]{8}/attempt_\d")
 _JOB_MARK = re.compile(r"(?:^|/)job-(?P<ledger>[\da-f]+)-g(?P<generation>\d{1,9})\.began$")

@@ -14,6 +14,7 @@ from collections import deque
 from collections.abc import Callable
 from contextlib import closing, suppress
 from datetime import datetime
+from math import remainder
 from pathlib import Path
 
 import psutil
@@ -24,6 +25,7 @@ from firstfault.agent.shell.inotify import Notifier
 from firstfault.agent.shell.rotation import TAIL_BYTES
 from firstfault.agent.shell.rotation import Cursor as Cursor
 from firstfault.evidence.logs import stamps
+from firstfault.evidence.logs.stamps import Stamp
 from firstfault.rank.run_folder import EPOCH_PREFIX
 
 CHUNK_BYTES = 64 << 10  # also the longest line; a longer one is passed on in pieces
@@ -33,10 +35,10 @@ MAX_SEARCH_BYTES = 1 << 30  # for its last traceback, at about 1 GB a second
 POLL_S = 0.05  # for a file that cannot be watched, or is being rotated
 CHECK_S = 2.0  # for one that is watched: a network file system sends no notices
 TRIM_BYTES = 1 << 20  # disk is given back in multiples of this
-OF_A_GPU = "NVRM: "
 _BOOTS = "Linux version "  # in a kernel's first lines
 BACKLOG_LINES = 100_000  # take about 5 s to classify, before an agent is heard
 REPAIR_S = 900.0  # a guess: longer than a reboot takes, and shorter than a repair
+ZONE_STEP_S = 900
 KMSG_RECORD_BYTES = 8192
 KMSG_RECORDS_A_TURN = 500
 MAX_KMSG_TURNS = 1024  # more records than the largest ring holds, so a live flood cannot hold us
@@ -345,10 +347,10 @@ class KernelFollower:
         self._descriptor, self._sink = descriptor, sink
         self._loop = asyncio.get_running_loop()
         self._next = cursor.offset if cursor else 0
-        self.passed_over: list[str] = []  # those of the old records that are about GPUs
+        self.passed_over: list[str] = []  # the old records
         # Reading past the old records, rather than seeking, tells us where the new ones begin.
         while cursor is None and (lines := self._records()):
-            self.passed_over += (line for line in lines if f";{OF_A_GPU}" in line)
+            self.passed_over += lines
         self._loop.add_reader(descriptor, self._turn)
         # An overrun raises POLLERR, on which the event loop stops watching a descriptor.
         self._timer = self._loop.call_later(CHECK_S, self._check)
@@ -419,14 +421,32 @@ def backlog(
         elif counts(line):
             boots[-1][line] = None
     latest = boots.pop() if len(boots) > 1 else {}
-    earlier = [line for boot in boots for line in boot if not _left_time_for_a_repair(line)]
+    booted_s = psutil.boot_time()
+    boot = _dated_as(lines[-1] if lines else "", log.cursor.modified_ns, booted_s)
+    earlier = (x for each in boots for x in each if not _left_time_for_a_repair(x, boot, booted_s))
     return [*earlier, *latest], log.cursor
 
 
-def _left_time_for_a_repair(line: str) -> bool:
+def _dated_as(last: str, modified_ns: int | None, at_s: float) -> Stamp | None:
+    """As this log would date that time. Its last line and its time of change show its zone."""
+    written_s = (modified_ns or 0) / 1e9
+    stamp, written = stamps.wall(last), _stamp(written_s)
+    if stamp and written and _is_a_zones(stamp.since(written)):
+        return Stamp(stamp.second + at_s - written_s, stamp.zone_s)
+    return _stamp(at_s)
+
+
+def _is_a_zones(gap_s: float) -> bool:
+    is_round = abs(remainder(gap_s, ZONE_STEP_S)) <= stamps.CLOCK_SLACK_S
+    return is_round and abs(gap_s) < stamps.ZONES_APART_S
+
+
+def _stamp(at_s: float) -> Stamp | None:
+    return stamps.wall(datetime.fromtimestamp(at_s).astimezone().isoformat())
+
+
+def _left_time_for_a_repair(line: str, boot: Stamp | None, booted_s: float) -> bool:
     """By its date, if it has one. With no year, one of many months ago seems to lie ahead."""
-    booted_s = psutil.boot_time()
-    boot = stamps.wall(datetime.fromtimestamp(booted_s).astimezone().isoformat())
     if not (boot and (stamp := stamps.wall(line))):
         return False
     return not -REPAIR_S < stamp.since(boot) < time.time() - booted_s + stamps.DAY_S

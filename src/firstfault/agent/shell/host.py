@@ -29,7 +29,6 @@ from firstfault.agent.shell import rendezvous, stand_in
 from firstfault.agent.shell.checkpoints import FolderLooks
 from firstfault.agent.shell.datagrams import ProbeSocket
 from firstfault.agent.shell.follow import (
-    OF_A_GPU,
     Cursor,
     Follower,
     KernelFollower,
@@ -66,6 +65,12 @@ ACK_POLL_S = 0.02
 OVERWRITTEN = "kernel records were overwritten before they were read"
 ROTATED_AWAY = "gaps may be in the host's logs, where one was cut, compressed or unreadable"
 ABANDONED = "lines of a rank that had ended were not recorded before the agent stopped"
+# Kinds of a kernel's record that a reboot causes, or ends.
+_OF_A_REBOOT = (
+    "port_down", "nic_fatal", "pcie_fatal", "host_memory_error", "mce_fatal", "kernel_panic",
+    "drive_failed", "unproven_disk_error",
+)  # fmt: skip
+_LASTING_GAUGE = "DCGM_FI_DEV_ROW_REMAP_FAILURE"  # a reboot resets the others, and may show no 0
 
 _log = structlog.get_logger()
 
@@ -218,6 +223,9 @@ class HostAgent:
         memory = self._without_the_unstarted(self._spool.memory() or recall(self._paths.run))
         if (marks := self._spool.bookmarks) and marks.boot != boot_id():
             memory = replace(memory, ports_down_at_s={}, contained=None)  # timed by another uptime
+            gauges = tuple(each for each in memory.gauges if each.name == _LASTING_GAUGE)
+            memory = replace(memory, gauges=gauges)
+            self._spool.remember(memory, sync=False)  # the next bookmark will be of this boot
         found = self._adopt(memory)
         self._core = self._new_core(memory, found)
         self._follow_host_logs()
@@ -296,8 +304,8 @@ class HostAgent:
     def _follow_host_logs(self) -> None:
         """Each is read from where an earlier agent stopped, or else from its end.
 
-        Of what a kernel logged around a reboot, only what it says of GPUs is news. Unused ports go
-        down at boot, and firmware tells of the last one.
+        Of what a kernel logged around a reboot, only GPUs' records and a site's own are news.
+        Unused ports go down at boot, and firmware tells of the last one.
         """
         marks = self._spool.bookmarks
         left = marks.cursors if marks and marks.boot != boot_id() else None
@@ -314,16 +322,20 @@ class HostAgent:
             self._cleanup.callback(log.close)
             if isinstance(log, KernelFollower):
                 self._numbering = Numbering(log.cursor.offset)
+                old, log.passed_over = log.passed_over, []
                 if left is not None:
-                    self._loop.call_soon(self.feed, log.passed_over)
+                    news = [line for line in old if self._outlasts_a_reboot(path, line)]
+                    self._loop.call_soon(self.feed, news)
 
     def _outlasts_a_reboot(self, path: Path, line: str) -> bool:
-        if path not in self._config.agent.logs or " kernel: " in line:
-            return OF_A_GPU in line
+        is_a_kernels = path not in self._config.agent.logs or " kernel: " in line
+        if is_a_kernels and "NVRM: " in line:
+            return True
         if "DCGM_FI_" in line:  # a gauge is shown again, if it still holds
             return False
         reading = self._classify(line)
-        return reading.role == "hardware" and reading.kind != "port_down"
+        passing = _OF_A_REBOOT if is_a_kernels else ("port_down",)
+        return reading.role == "hardware" and reading.kind not in passing
 
     def _open_bell(self) -> None:
         def rung() -> None:

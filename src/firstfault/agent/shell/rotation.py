@@ -22,6 +22,7 @@ from msgspec import Struct
 
 TAIL_BYTES = 512  # before a place, by which it is known
 _FIRST_DATE = 100_000  # as YYMMDD
+_COUNT_OR_DATE = r"\.[0-9]+|(?:[-.]?[0-9]){6,}"  # gpu10 and gpu1-2 are other hosts' logs than gpu1
 
 
 @contextmanager
@@ -82,7 +83,7 @@ class Rotated(NamedTuple):
 
 def rotated(log: Path) -> list[Rotated]:
     """Newest first. A log is rotated by count or by date, so the rarer kind are only copies."""
-    named, found = re.compile(rf"{re.escape(log.name)}([-.0-9]*[0-9])({_COMPRESSED}|)"), []
+    named, found = re.compile(rf"{re.escape(log.name)}({_COUNT_OR_DATE})({_COMPRESSED}|)"), []
     with suppress(OSError):
         for path in log.parent.iterdir():
             if name := named.fullmatch(path.name):

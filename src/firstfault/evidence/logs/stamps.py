@@ -15,6 +15,7 @@ DAY_S = 86_400
 YEAR_S = 366 * DAY_S
 MAX_PREFIX_CHARS = 160
 CLOCK_SLACK_S = 60.0  # between two hosts
+ZONES_APART_S = 15 * 3600  # the most that two programs' stamps for one moment differ by
 UNKNOWN_ZONE = "-00:00"
 
 _MONTHS = ("Jan", "Feb", "Mar", "Apr", "May", "Jun", "Jul", "Aug", "Sep", "Oct", "Nov", "Dec")
