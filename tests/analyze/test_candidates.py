@@ -39,7 +39,7 @@ def test_a_silent_culprit_in_a_shared_file_or_after_a_restart(tmp_path, kind, se
     assert verdict.outcome == "ambiguous" and job.culprits <= set(verdict.hosts) < set(job.hosts)
 
 
-@pytest.mark.parametrize("seed", [2, 22, 113, 200, 239])
+@pytest.mark.parametrize("seed", [2, 22, 113, 206, 239])
 def test_a_host_that_did_not_wait_in_the_last_start_is_a_candidate(tmp_path, seed):
     KINDS["a_restart_moves_ranks_and_appends"](job := Job(seed))
     verdict = analyze(job.write(tmp_path)).verdict

@@ -184,7 +184,7 @@ class _Doubts:
             yield _Doubt("ambiguous", because, _CHECK_START, hosts, link)
 
     def _gone_in_some_start(self, others: Sequence[_Doubt]) -> list[_Doubt]:
-        """A host that vanished or died after a restart may have no line to tie it to its ranks."""
+        """A host that vanished after a restart may have no line to tie it to its ranks."""
         lines, names = self._identities.lines, self._identities.names
         steps = [x.stamp for x in lines if x.kind == "progress" and x.stamp]
         if not (steps and self._stories.starts.are_several) or any(x.hosts for x in others):
@@ -197,13 +197,14 @@ class _Doubts:
         def hosts_of(some: Iterable[Line]) -> set[str]:
             return {names.of_file(x.log.path) or x.who.host for x in some}
 
-        there = hosts_of(since) - hosts_of(x for x in since if x.role == "software")
+        there = hosts_of(since)
         ran = hosts_of(x for x in lines if x.kind in ("started", "progress") or x.note.is_exit)
         gone = tuple(host for host in names.hosts if host in ran and host not in there)
         is_few = 0 < len(gone) <= min(MAX_GONE, len(there))
-        if not (is_few and any(x.kind in TIMED_OUT for x in since)):
+        has_failed = any(x.role in ("software", "hardware") for x in since)
+        if has_failed or not (is_few and any(x.kind in TIMED_OUT for x in since)):
             return []
-        because = f"{name_hosts(gone)} did not wait with the rest as the last start failed"
+        because = f"{name_hosts(gone)} said nothing as the last start failed"
         return [_Doubt("ambiguous", because, _CHECK_START, gone)]
 
     def _shared(self, record: Record) -> Iterator[_Doubt]:

@@ -223,7 +223,7 @@ class HostAgent:
         memory = self._without_the_unstarted(self._spool.memory() or recall(self._paths.run))
         if (marks := self._spool.bookmarks) and marks.boot != boot_id():
             memory = replace(memory, ports_down_at_s={}, contained=None)  # timed by another uptime
-            gauges = tuple(each for each in memory.gauges if each.name == _LASTING_GAUGE)
+            gauges = tuple(each for each in memory.gauges if each.metric == _LASTING_GAUGE)
             memory = replace(memory, gauges=gauges)
             self._spool.remember(memory, sync=False)  # the next bookmark will be of this boot
         found = self._adopt(memory)
