@@ -74,6 +74,37 @@ def test_a_stop_has_the_survivors_save_though_plans_are_paused():
     assert (site.state.ended, saved and saved.step) == ("stopped", 40)
 
 
+@pytest.mark.parametrize("sits_out", [True, False], ids=["too few are left", "none may sit out"])
+def test_and_though_a_spare_is_free(sits_out):
+    site = Site.training(sit_out=sits_out)
+    site.stop()
+    site.start(min_replicas=3 if sits_out else 1)
+    site.load(0, 1, 2)
+    site.steps[0] = 40
+    site.ask(records.Pause())
+    site.die("h2")
+    site.wait(3)
+    site.ask(records.StopJob())
+    saved = site.state.checkpoint
+    assert (site.state.ended, saved and saved.step, site.state.plans) == ("stopped", 40, [])
+
+
+@pytest.mark.parametrize("has_left_its_loop", [False, True])
+def test_a_stop_just_before_the_verdict_on_a_lost_host_ends_the_job(has_left_its_loop):
+    site = Site.training(spares=0)
+    site.stop()
+    site.start(min_replicas=3)
+    site.load(0, 1, 2)
+    site._duty = lambda *each: replace(
+        Site._duty(site, *each), step=40, moving=False, between_steps=has_left_its_loop
+    )
+    site.ask(records.StopJob())
+    site.lose_agent("h2")
+    site.choose(records.Ruling(verdict("h2", trouble="absent"), b"", held="there is no spare"))
+    site.wait(2 * site.state.job.timing.stall_limit_s + site.state.job.timing.collective_timeout_s)
+    assert (site.state.running, site.state.checkpoint.step) == (has_left_its_loop, 40)
+
+
 def test_a_host_of_a_job_that_has_ended_can_be_removed():
     site = Site.training()
     site.stop()
