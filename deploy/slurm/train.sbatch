@@ -55,7 +55,7 @@ say() { # one field of the status. It is empty if no coordinator answers
 }
 look() { # the coordinators' job and its condition. Both are empty unless a majority confirms them
   local status pattern='"job":"([^"]*)","condition":"([a-z]*)"'
-  status=$(firstfault status --json 2>&1 || true) job='' condition=''
+  status=$(firstfault status --json --patience 5 2>&1 || true) job='' condition=''
   if grep -q '^Warning: no majority confirmed' <<<"$status"; then return; fi
   if [[ $status =~ $pattern ]]; then job=${BASH_REMATCH[1]} condition=${BASH_REMATCH[2]}; fi
 }
@@ -196,14 +196,25 @@ stop_if_headless() {
   stop_now
 }
 
+# It leaves this script 30 s to do so itself. A hold may have ended by then.
+# shellcheck disable=SC2317
+free_the_nodes() {
+  until runs; do sleep 1; done
+  while true; do
+    await_the_end save_in_time
+    sleep 30 || return # Slurm may kill it first at a normal end, which must not cancel the job
+    if ! runs || [[ $condition == held ]]; then break; fi
+  done
+  is_preempted || scancel "$own"
+}
+
 # Slurm kills a node's ranks when its task ends. So the task outlives an agent that crashes, and
 # after SIGTERM it waits for the ranks, which may be saving, until Slurm's KillWait is over.
 # shellcheck disable=SC2317
 task() {
   # The job trains on if this script's node is lost. Two others then give up the allocation.
   if ((SLURM_NODEID == 1 || SLURM_NODEID == 2)); then
-    # Slurm may kill the sleep first at a normal end, which must not cancel a job that finished.
-    { until runs; do sleep 1; done; await_the_end save_in_time; sleep 30 && ! is_preempted && scancel "$own"; } &
+    free_the_nodes &
     local deputy=$!
   fi
   has_ranks() { grep -qsxz "FIRSTFAULT_SLURM_TASK=$$" /proc/[0-9]*/environ; }
@@ -233,7 +244,7 @@ make_way
 if [[ $reason ]]; then give_up "$reason"; fi
 export elastic restarts own
 export -f say look runs record is_superseded stop_now is_preempted await_the_end save_in_time \
-  requeue_if_set_down stop_if_headless task
+  requeue_if_set_down stop_if_headless free_the_nodes task
 srun --ntasks-per-node=1 --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0 \
   bash -c 'task "$@"' task "${script[@]}" &
 agents=$!

@@ -1,3 +1,4 @@
+import asyncio
 import json
 import socket
 import subprocess
@@ -114,6 +115,16 @@ def test_any_live_coordinator_will_do(url, tmp_path_factory):
         assert len(json.loads(run("incidents", "--json", "-e", f"{others},{url}").stdout)) == 1
         assert "may be old" in run("incidents", "-e", stale).stderr
         assert run("status", "-e", f"127.0.0.1:{dead}").exit_code == 3
+
+
+def test_patience_gets_a_slow_majoritys_confirmation(url, ledger):
+    async def slow(timeout_s):
+        await asyncio.sleep(0.3)
+        return len(ledger.values)
+
+    ledger.barrier = slow
+    assert "may be old" in run("status").stderr
+    assert run("status", "--patience", "20").stderr == ""
 
 
 def test_following_a_coordinator_that_is_in_no_majority_warns_once(monkeypatch):

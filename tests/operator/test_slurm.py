@@ -221,7 +221,7 @@ def test_a_start_that_is_refused_before_the_agents_are_heard_is_tried_again(url,
     assert (tmp_path / "calls").read_text().count("start") == 2
 
 
-def calls_once_the_script_is_killed(tmp_path, shown, restarts, end="", **variables):
+def calls_once_the_script_is_killed(tmp_path, shown, restarts, end="", firsts=(), **variables):
     """`srun` kills the script, and runs the second node's task, whose agent gives it SIGTERM."""
     env = stage(tmp_path, **({"condition": "ended", "headline": end} if end else {}))
     (copy := tmp_path / "train.sbatch").write_text(
@@ -235,8 +235,10 @@ def calls_once_the_script_is_killed(tmp_path, shown, restarts, end="", **variabl
         "firstfault": """[ $1 = agent ] && kill $PPID && exit
             [ $1 = start ] && echo start >>calls && exec /bin/sleep 60""",
         "scontrol": '[ $1 = requeue ] && echo "$@" >>calls',
+        **dict(firsts),
     }.items():
-        (tmp_path / name).write_text(f"#!/bin/bash\n{first}\n{PROGRAMS[name]}\n")
+        (tmp_path / name).write_text(f"#!/bin/bash\n{first}\n{PROGRAMS.get(name, '')}\n")
+        (tmp_path / name).chmod(0o755)
     env["SHOWN"] = f"Requeue=1 ExitCode={shown} BatchHost=gpu01"
     env |= variables
     with subprocess.Popen(["bash", copy], env=env, start_new_session=True) as script:
@@ -272,6 +274,31 @@ def test_another_node_requeues_a_job_whose_first_was_set_down(
 def test_another_node_ends_a_cancelled_job_whose_first_was_lost(url, tmp_path, job, node, calls):
     made = calls_once_the_script_is_killed(tmp_path, f"0:0 JobState={job} State={node}", True)
     assert [line.split()[0] for line in made] == calls
+
+
+@pytest.mark.parametrize(("by_then", "calls"), [("held", ["scancel"]), ("training", [])])
+def test_another_node_cancels_no_job_whose_hold_has_ended(url, tmp_path, by_then, calls):
+    firsts = {
+        "firstfault": """[ $1 = agent ] && exec /bin/sleep 60
+            [ $1 = start ] && echo start >>calls && exec /bin/sleep 60
+            [ -e waited ] && now=$BY_THEN || now=held
+            [ "$SLURM_NODEID" ] && echo '{"job":"slurm-7","condition":"'$now'"}' && exit""",
+        "sleep": """[ -e waited ] && touch over && exec /bin/sleep 60
+            [ $1 = 30 ] && touch waited; exit 0""",
+        "scancel": "echo scancel >>calls; touch over",
+    }
+    assert (
+        calls_once_the_script_is_killed(tmp_path, "", False, "", firsts, BY_THEN=by_then) == calls
+    )
+
+
+def test_a_slow_majority_is_waited_for(url, tmp_path):
+    env = stage(tmp_path, end=FINISHED, condition="ended")
+    slow = """case $* in
+        'status --json') echo 'Warning: no majority confirmed this answer; it may be old.' ;;
+    esac"""
+    (tmp_path / "firstfault").write_text(f"#!/bin/sh\n{slow}\n{PROGRAMS['firstfault']}\n")
+    assert submit(env).returncode == 0
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="SIGTERM has ended the ranks")

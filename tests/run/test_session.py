@@ -129,6 +129,22 @@ def test_at_a_site_it_exits_with_its_own_jobs_status(pages):
     console.close()
 
 
+def test_at_a_site_it_waits_for_a_slow_majority_to_confirm_the_ledgers_end():
+    class Slow(Ledger):
+        patience_s = 0.0
+        stale = property(lambda self: self.patience_s < 1)
+
+    console = Console(frozenset())
+    ledger = Slow([], [BEGIN], [FAILED])
+    session = Session([], ledger, console, Terms(lasting=True, shutdown_s=0))
+    try:
+        assert asyncio.run(session.run()) == 1
+    except IndexError:
+        pytest.fail("it read every page, and took part in no job")
+    finally:
+        console.close()
+
+
 def test_it_learns_of_coordinators_that_its_file_does_not_list():
     added = records.Coordinators("add", "c1", where := Location("127.0.0.2", 1, 2, (3,), (4,)))
     ledger, console = Ledger([BEGIN], [], [added, FINISHED]), Console(frozenset())

@@ -45,9 +45,18 @@ _incident_argument = click.argument("incident", type=click.IntRange(min=1), requ
 
 @click.command()
 @click.option("--watch", "-w", is_flag=True, help="Show it afresh every second.")
+@click.option(
+    "--patience",
+    type=click.IntRange(0, 60),
+    default=0,
+    metavar="SECONDS",
+    help="Wait this long for a slow majority to confirm it.",
+)
 @with_source
-def status(source: Source, watch: bool, as_json: bool) -> int:
+def status(source: Source, watch: bool, patience: int, as_json: bool) -> int:
     """Show the job, its suspects and the quorum. Exits with 4 if an operator is needed."""
+    if hasattr(source, "patience_s"):  # a data directory has no majority to wait for
+        source.patience_s = patience
     while True:
         try:
             found = source.status()

@@ -37,6 +37,7 @@ ENDING_SIGNALS = (
 POLL_S = 0.5
 STATUS_READS_PER_S = 16  # by all the commands of a job together, however many hosts it has
 SPARE_PATIENCE_S = 5.0  # a spare may be a moment from ready
+CONFIRM_S = 5.0  # for a slow majority to agree where the ledger ends
 KILL_WAIT_S = 10.0
 RETURN_WAIT_S = 20.0  # for a coordinator that is starting again, on a busy machine
 REVIVE_GAP_S = 5.0  # so that a coordinator that cannot start does not take a core from the job
@@ -255,10 +256,11 @@ class Session:
 
     async def _confirm_the_end(self) -> None:
         """An empty page may come from a coordinator that is behind, so a majority must agree."""
+        self._client.patience_s = CONFIRM_S
         status = await asyncio.to_thread(self._client.status)
         if self._client.stale or status.slot > self._state.slot:
             return await asyncio.sleep(POLL_S)
-        self._caught_up, self._took_part = True, self._state.running
+        self._caught_up, self._took_part, self._client.patience_s = True, self._state.running, 0.0
         if self._state.ended:
             self._console.say("the last job has ended; waiting for `firstfault start`")
 

@@ -16,7 +16,7 @@ from firstfault.coordinator.api import metrics
 from firstfault.coordinator.api.errors import Misdirected, NotFound, TooMany
 from firstfault.coordinator.api.guard import Guard, is_stale, mark_stale
 from firstfault.coordinator.api.schema import Schemas, body, reply
-from firstfault.coordinator.api.service import Service
+from firstfault.coordinator.api.service import READ_PATIENCE_S, Service
 from firstfault.coordinator.local import NoQuorum, Refused
 from firstfault.report import hosts, models
 from firstfault.store.reader import ForeignCursor
@@ -71,8 +71,11 @@ async def _problem(request: Request, error: Exception) -> Response:
 def _confirmed_reads(service: Service, schemas: Schemas) -> APIRouter:
     """Every answer or refusal of these is confirmed by a majority, or else marked stale."""
 
-    async def confirm(request: Request) -> None:
-        is_current, quorum = await service.confirm(), service.reports.quorum
+    async def confirm(
+        request: Request, wait_s: Annotated[float, Query(ge=0, le=MAX_WAIT_S)] = 0
+    ) -> None:
+        is_current = await service.confirm(max(wait_s, READ_PATIENCE_S))
+        quorum = service.reports.quorum
         if not is_current or (quorum and quorum.is_deaf):
             mark_stale(request.scope)
 

@@ -51,6 +51,7 @@ class Client:
     ) -> None:
         self.endpoints = [_address(endpoint, credentials is not None) for endpoint in endpoints]
         self.stale = False
+        self.patience_s = 0.0  # for a slow majority to confirm a status
         if not (token.isascii() and token.isprintable()):
             raise ValueError("the token has characters that no token has")
         self._credentials, self._token = credentials, token
@@ -73,7 +74,11 @@ class Client:
     def status(self) -> models.Status:
         first = self._get("/v1/status", models.Status)
         is_outside = self.stale and first.quorum and not first.quorum.has_quorum
-        return (self._put_first(lambda quorum: quorum.has_quorum) if is_outside else None) or first
+        found = (self._put_first(lambda quorum: quorum.has_quorum) if is_outside else None) or first
+        if self.stale and self.patience_s and found.quorum and found.quorum.has_quorum:
+            body = self._read("/v1/status", {"wait_s": self.patience_s}, self.patience_s)
+            return self._decode(body, models.Status)
+        return found
 
     def incidents(self, last: int = 0) -> list[models.IncidentRow]:
         return self._get("/v1/incidents", list[models.IncidentRow], last=last)
