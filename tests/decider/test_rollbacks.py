@@ -436,3 +436,32 @@ def test_nor_while_a_pause_has_withdrawn_the_request():
     site.operator("resume")
     (plan,) = site.state.plans
     assert (plan.restore and plan.restore.step) == 30
+
+
+@pytest.mark.parametrize(("silent_s", "is_asked"), [(1.5, True), (4, True), (15, False)])
+def test_a_survivor_whose_agent_has_only_just_fallen_silent_is_asked_to_save(silent_s, is_asked):
+    site = two_of_three_must_train()
+    site.steps[2] = 30
+    site.wait(1)
+    site.lose_agent("h5")
+    site.wait(silent_s)
+    site.break_gpu("h0", "h2")
+    site.wait(3)
+    (plan,) = site.state.plans
+    assert (plan.restore and plan.restore.step) == (30 if is_asked else None)
+
+
+def test_a_slow_step_does_not_end_an_evictions_wait():
+    site = Site.training(spares=6)
+    site.stop()
+    site.start(timing=replace(site.job.timing, collective_timeout_s=600))
+    site.load(0, 1, 2)
+    site.break_gpu("h0", "h2")
+    site.operator("evict", "h5")
+    motion = site._decider._roster.motion
+    motion.hear = lambda *_: None  # no rank moves
+    site.wait(12)
+    del motion.hear
+    site.load(0, 1)
+    site.wait(3)
+    assert plans(site) == [("partial", (0, 1)), ("partial", (2,))]

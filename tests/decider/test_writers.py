@@ -153,3 +153,18 @@ def test_so_does_a_verdicts_plan_at_a_coordinator_that_hears_no_host():
     site._hosts, site.found["h0"] = hosts, Checkpoint(0, 5)
     site.wait(5)
     assert site.state.plans[0].restore == Checkpoint(0, 5)
+
+
+def test_the_checkpoint_of_a_replica_that_was_asked_to_save_is_looked_for_too():
+    site = WithAFolder.training()
+    site.stop()
+    site.start(min_replicas=2)
+    site.load(0, 1)
+    site.wait(20)
+    site._beat = lambda h: replace(WithAFolder._beat(site, h), checkpoint=site.found.get(h))
+    site.break_gpu("h0")
+    assert site.state.view.rescuer == 1
+    site.saved = Checkpoint(site.state.view.lineage, site.state.rescue_step)
+    site.lose_agent("h3")
+    site.wait(10)
+    assert site.state.plans[0].restore == site.saved

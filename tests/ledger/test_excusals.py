@@ -179,6 +179,35 @@ def test_an_excused_member_that_returns_as_another_is_lost_makes_a_majority():
     assert cluster.commit("c0", b"a", within_s=30)
 
 
+def without_c2(member, restarted, has_an_old_disk):
+    """c0 is cut off for a moment. In one run the others then decide, and c1's disk forgets it."""
+    cluster = settled(3, member=member)
+    isolate(cluster, "c0")
+    old, end_s = list(cluster.disks["c1"]), cluster.now_s + 1
+    if has_an_old_disk:
+        assert cluster.commit("c2", b"a", within_s=1)
+    cluster.run(end_s - cluster.now_s)
+    cluster.crash("c2", *restarted)
+    cluster.drop_in_flight()
+    cluster.cut = set()
+    if has_an_old_disk:
+        cluster.disks["c1"] = old
+    disks = [list(cluster.disks[name]) for name in ("c0", "c1")]
+    for name in restarted:
+        cluster.start(name)
+    return cluster, disks
+
+
+@pytest.mark.parametrize("restarted", [("c0", "c1"), ("c1",)])
+@pytest.mark.parametrize("member", [Member, planted.TrustsItsDisk])
+def test_a_sound_restart_and_one_that_would_fork_leave_the_same_disks(member, restarted):
+    (sound, disks), (faulty, same) = (without_c2(member, restarted, old) for old in (False, True))
+    assert disks == same
+    assert sound.commit("c0", b"b", within_s=30) == (member is not Member)
+    with pytest.raises(Contradiction) if member is not Member else nullcontext():
+        assert not faulty.commit("c0", b"b", within_s=30)
+
+
 @pytest.mark.parametrize("member", [Member, planted.ReturnsThroughOnePeer])
 def test_letting_it_return_through_one_peer_would_fork_with_one_lost_disk(member):
     cluster = settled(3, member=member)

@@ -1,7 +1,7 @@
 """Evictions that would roll the job back now, and need not once another replica has rejoined.
 
 Such a host is set aside at once, and keeps its ranks until then, or for the job's time-out, but
-only while the job moves. No later eviction may leave too few hosts for it. If a fault does,
+only until the job stalls. No later eviction may leave too few hosts for it. If a fault does,
 it waits for spares. Before it does roll the job back, a replica with later steps saves them.
 
 A holder leaves in the same way if it has failed a test, or may have a new fatal record.
@@ -19,15 +19,16 @@ from firstfault.recovery.rescue import Rescues
 from firstfault.recovery.retries import Hold
 from firstfault.recovery.state import JobState
 
-STOPPED_S = 5.0  # nobody can rejoin a job that does not move
+BLIND_S = 5.0  # and a step, after a gap in hearing a host: only a step may show that it moves
 _MUST_LEAVE: tuple[Kind, ...] = ("eviction", "diagnosis", "doubt")
 
 
 def is_worth_a_wait(
     state: JobState, roster: Roster, plan: Plan | Hold | None, hosts: list[str], now_s: float
 ) -> bool:
-    if now_s - roster.motion.moving_at_s > STOPPED_S and not _may_move_unseen(state, roster, now_s):
-        return False
+    has_stopped = now_s - roster.motion.moving_at_s > roster.timing.stall_limit_s
+    if has_stopped and not _may_move_unseen(state, roster, now_s):
+        return False  # nobody can rejoin a job that does not move
     if not isinstance(plan, Plan) or plan.scope != "full" or not state.has_trained:
         return False
     going = state.topology.closure(state.replicas_on(hosts))
@@ -43,7 +44,7 @@ def may_need_a_save(state: JobState, plan: Plan | Hold | None) -> bool:
 
 
 def _may_move_unseen(state: JobState, roster: Roster, now_s: float) -> bool:
-    blind_s = STOPPED_S + roster.motion.step_s(roster.timing)  # only a step may show it
+    blind_s = BLIND_S + roster.motion.step_s(roster.timing)
     just_back = (host for host in state.places if roster.followed_s(host, now_s) < blind_s)
     missed = state.replicas_on(roster.missed_only_here(state, now_s).union(just_back))
     return roster.is_deaf(now_s) or any(map(state.view.trains, missed))

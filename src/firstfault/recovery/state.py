@@ -58,7 +58,7 @@ class JobState(Identity):
         self._furthest_step = -1  # of this job's checkpoints, as a restart may go back past one
         self.rescue_step = 0  # that the view's rescuer was asked to save
         self.rescue_asked = 0  # `slot` at that time
-        self.writers: dict[str, int] = {}  # host -> `slot` when its replica first was the lowest
+        self.writers: dict[str, int] = {}  # host -> `slot` when its replica first was to save
         self.full_restarts = 0  # in a row, with no progress between
         self.restarts = 0  # full ones of this job, in all
         self.casebook = Casebook()
@@ -314,8 +314,9 @@ class JobState(Identity):
 
     def _note_writers(self) -> None:
         view = self.view
-        if (lowest := next(filter(view.trains, range(self.job.dp)), None)) is not None:
-            for place in self.topology.places_of(lowest):
+        lowest = next(filter(view.trains, range(self.job.dp)), None)
+        for replica in (each for each in (lowest, view.rescuer) if each is not None):
+            for place in self.topology.places_of(replica):
                 self.writers.setdefault(view.holder(self.job, place), self.slot)
 
     def _begin(self, record: records.Begin) -> None:
