@@ -1,6 +1,6 @@
 # A full restart that was planned with no host heard passed over saved checkpoints
 
-**Found by.** An independent model tester's lead, after core-s1. We then showed it on real processes.
+**Found by.** An independent model tester, as a lead after core-s1. We showed it on real processes, and so did another tester, as core-t2.
 
 **How it showed.** Three coordinators were cut off from every host, and not from each other. The job trained on and saved step 40. `firstfault restart --full` was recorded at once, with no checkpoint to load.
 

@@ -11,7 +11,7 @@ from collections.abc import Collection
 
 from firstfault import records
 from firstfault.attribution.verdict import Verdict
-from firstfault.observe.roster import Roster
+from firstfault.observe.roster import SHORTEST_OUTAGE_S, Roster
 from firstfault.observe.supply import Supply
 from firstfault.recovery.planner import leaves_survivors
 from firstfault.recovery.retries import Hold
@@ -45,11 +45,13 @@ class Rescues:
         if _lacks_replicas(state, plan, lost) and not self._may_vote(verdicts, plan, supply, now_s):
             survivors = state.replicas.holders - lost - state.replicas_on(state.aside)
             savers |= survivors & {state.view.rescuer} or survivors  # the others may train on
-        step, replica = max(((self._step_held(r, now_s), r) for r in savers), default=(0, 0))
-        gain_s = (step - (checkpoint.step if checkpoint else 0)) * self._roster.motion.step_s(
-            timing
-        )
-        if gain_s <= timing.settle_s:
+        saved, step_s = checkpoint.step if checkpoint else 0, self._roster.motion.step_s(timing)
+        for late_s in (0.0, SHORTEST_OUTAGE_S):  # a replica that is heard goes first
+            held = ((self._step_held(each, late_s, now_s), each) for each in savers)
+            step, replica = max(held, default=(0, 0))
+            if (gain_s := (step - saved) * step_s) > timing.settle_s:
+                break
+        else:
             return None
         key = state.view.lineage, step
         if state.view.rescuer is None:  # the request may have awaited a quorum, or been withdrawn
@@ -81,11 +83,12 @@ class Rescues:
             and now_s - self._stops_s[view.lineage] < limit_s
         )
 
-    def _step_held(self, replica: int, now_s: float) -> int:
+    def _step_held(self, replica: int, late_s: float, now_s: float) -> int:
         """0 unless all its ranks have applied one step, and have not stopped in the next.
 
         A host that only others hear, or whose word here may be old, is taken to hold it.
         Once the replica has been asked, so is any that is unheard, since a save needs no agent.
+        A host's last word stands for `late_s` once it is unheard, as a stand-in is slow to start.
         """
         state, roster = self._state, self._roster
         is_asked, trains = state.view.rescuer == replica, replica in state.replicas.holders
@@ -101,6 +104,8 @@ class Rescues:
                 continue
             else:
                 duty = roster.overheard_duty(host, replica, state, now_s)
+                if not duty and roster.silent_s(host, now_s) < roster.patience_s + late_s:
+                    duty = roster.duty(host, replica, state)
             if not duty:
                 return 0
             can_save = duty.phase == "ready" or all(late.doing == "across" for late in duty.late)
