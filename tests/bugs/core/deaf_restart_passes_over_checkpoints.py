@@ -26,7 +26,10 @@ def scenario(s, control):
         time.sleep(5)
     had, t = saved(s), now()
     if post:
-        s.need(s.call("c0", "/v1/events", {"id": "x", "host": "h1", "lines": [XID]}, 12)[0] == 200, "no post")
+        s.need(
+            s.call("c0", "/v1/events", {"id": "x", "host": "h1", "lines": [XID]}, 12)[0] == 200,
+            "no post",
+        )
     else:
         s.cli("restart", "--full", "--reason", "test", "--yes", "--wait", "3")
     time.sleep(3)
@@ -34,8 +37,14 @@ def scenario(s, control):
     if not until(s.plans, 40):
         return False, "no plan"
     plan = s.plans()[0]
-    new = s.need(until(lambda: [r["n"] for r in s.journal("step", t) if r["gen"] >= plan["epoch"]], 90, 1), "no step")
-    return new[0] <= had, f"step {had} was saved; the plan is from {plan['restore']}; new ranks began at step {new[0]}"
+    new = s.need(
+        until(lambda: [r["n"] for r in s.journal("step", t) if r["gen"] >= plan["epoch"]], 90, 1),
+        "no step",
+    )
+    return (
+        new[0] <= had,
+        f"step {had} was saved; the plan is from {plan['restore']}; new ranks began at step {new[0]}",
+    )
 
 
 main(scenario, limit_s=400)

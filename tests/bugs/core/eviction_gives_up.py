@@ -12,7 +12,9 @@ from lab import main, now, until
 
 
 def scenario(s, control):
-    s.build(n=1, dp=2, pp=1, spares=2, timeout=600, script={"every": 1000, "watch_loads": True}).up()
+    s.build(
+        n=1, dp=2, pp=1, spares=2, timeout=600, script={"every": 1000, "watch_loads": True}
+    ).up()
     s.need(until(lambda: s.journal("step")[-1]["n"] >= 30, 60, 1), "too few steps")
     s.order("s0", "await", path=str(s.root / "go"), when="join", new=True)
     s.signal(s.ranks("h1"), 9)
@@ -31,7 +33,10 @@ def scenario(s, control):
     s.need(s.journal("obeyed", t), "nothing was slow")
     held = max(r["n"] for r in s.journal("step") if r["host"] == "h0")
     new = until(lambda: [r["n"] for r in s.journal("step", t) if r["gen"] >= plan["epoch"]], 60, 1)
-    return plan["scope"] == "full", f"at step {held} the plan is {plan['scope']}, from {plan['restore']}; new ranks began at {new[:1]}"
+    return (
+        plan["scope"] == "full",
+        f"at step {held} the plan is {plan['scope']}, from {plan['restore']}; new ranks began at {new[:1]}",
+    )
 
 
 main(scenario, limit_s=400)

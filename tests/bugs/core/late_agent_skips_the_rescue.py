@@ -12,7 +12,9 @@ from lab import main, now, until
 
 def scenario(s, control):
     restart = "--restart" in sys.argv
-    s.build(n=3, dp=2, pp=1, spares=2, timeout=600, job="min_replicas = 2", script={"every": 1000}).up()
+    s.build(
+        n=3, dp=2, pp=1, spares=2, timeout=600, job="min_replicas = 2", script={"every": 1000}
+    ).up()
     s.need(until(lambda: s.journal("step")[-1]["n"] >= 60, 90, 1), "too few steps")
     victim, agent = s.ranks("h0"), s.procs["h1"]
     agent.send_signal(15 if restart else 19)
@@ -23,7 +25,10 @@ def scenario(s, control):
     time.sleep(3.5 if control else 1.5 if restart else 3.5)
     (agent.wait(), s.start("h1")) if restart else agent.send_signal(18)
     plan = s.need(until(s.plans, 90), "no plan")[0]
-    new = s.need(until(lambda: [r["n"] for r in s.journal("step", t) if r["gen"] >= plan["epoch"]], 120, 1), "no step")
+    new = s.need(
+        until(lambda: [r["n"] for r in s.journal("step", t) if r["gen"] >= plan["epoch"]], 120, 1),
+        "no step",
+    )
     return new[0] < held, (
         f"replica 1 held step {held}; {len(s.records('Rescue'))} Rescue records; plan after {plan['t'] - t:.1f} s;"
         f" new ranks began at step {new[0]}"

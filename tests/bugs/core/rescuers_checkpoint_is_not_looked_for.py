@@ -6,7 +6,6 @@ Its agent is killed while it saves (the save takes 2 s). The save ends, and the 
 """
 
 import sys
-import time
 
 from lab import main, now, until
 
@@ -31,7 +30,10 @@ def scenario(s, control):
     if power and not control:
         s.power_off("h1")
     plan = s.need(until(s.plans, 120), "no plan")[0]
-    new = s.need(until(lambda: [r["n"] for r in s.journal("step", t) if r["gen"] >= plan["epoch"]], 120, 1), "no step")
+    new = s.need(
+        until(lambda: [r["n"] for r in s.journal("step", t) if r["gen"] >= plan["epoch"]], 120, 1),
+        "no step",
+    )
     return new[0] <= step, (
         f"replica 1 saved step {step}; {plan['t'] - t:.0f} s after the kill the plan is from {plan['restore']};"
         f" new ranks began at step {new[0]}"

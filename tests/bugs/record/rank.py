@@ -132,7 +132,15 @@ if options["elastic"]:
     stage, replica, tensor_group = job.stage, job.replica, job.tensor_group if tp > 1 else None
     model, own = torch.nn.Linear(3, 1, bias=False).double(), firstfault.torch.Counts(batches=0)
     torch.nn.init.zeros_(model.weight)
-    job.track(model, own=[own], **({"on_load": lambda: model.weight[0, 0] > 20 and obey("load")} if options.get("watch_loads") else {}))
+    job.track(
+        model,
+        own=[own],
+        **(
+            {"on_load": lambda: model.weight[0, 0] > 20 and obey("load")}
+            if options.get("watch_loads")
+            else {}
+        ),
+    )
     obey("joined")
     for step in job.steps(total, manual=True):
         with step:
