@@ -193,6 +193,7 @@ def test_an_expectation_that_is_not_met(sound, expect):
 
 @pytest.mark.parametrize("a_spare_is_late", [False, True])
 def test_a_swapped_host_may_serve_another_replica_as_a_spare(a_spare_is_late):
+    """Only for want of a ready one that is unused: with none late, it must stay out."""
     faults = [
         {"id": "first", "kind": "gpu_fatal", "target": ["h3"], "at_s": 1.2},
         {"id": "second", "kind": "gpu_fatal", "target": ["h5"], "at_s": 9.0},

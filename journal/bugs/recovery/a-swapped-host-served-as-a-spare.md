@@ -13,3 +13,5 @@ The history does not say why `spare34` was not ready. Its agent reported no even
 **Test.** `test_a_swapped_host_may_serve_another_replica_as_a_spare`, and a case of `test_an_expectation_that_is_not_met`.
 
 **Wrong guess.** That the planner prefers a used host to an unused spare. h1232 came last, after every spare that was ready.
+
+**Second reader.** An independent model tester accepted the change, and noted that the new check allows that service even beside a ready, unused spare. The test's first arm holds that order instead: with no spare late, the old expectation must pass.
