@@ -161,3 +161,32 @@ def test_a_total_that_is_added_up_from_the_step_does_not_grow(is_rerun, each_tim
     top = "for _ in 1, 2:\n total = job.step" if each_time else "total = job.step\nfor _ in 1, 2:"
     exec(f"{top}\n total += 20\n job.steps(total)", {"job": Job()})
     assert taken == [60, 80]
+
+
+def summed(first, lengths, is_rerun):
+    """By a process that resumes in the second of some phases, of steps 10 to 30."""
+    totals, taken = Totals(), []
+
+    class Job:
+        def phases(self, items):
+            return totals.note_phases(sys._getframe(1)) or items
+
+        def steps(self, total):
+            totals.note_caller(sys._getframe(1))
+            second = Course(step=15, total=30, earlier_total=10)
+            first = not taken and totals.first(second, total, 15, is_rerun)
+            taken.append(first or totals.later(Course(step=30), total))
+
+    text = f"total = {first}\nfor n in job.phases({lengths}):\n total += n\n job.steps(total)"
+    exec(text, {"job": Job()})
+    return taken, bool(totals.doubt)
+
+
+def test_a_rerun_whose_sum_lacks_a_short_first_phase_is_refused():
+    with pytest.raises(RefusalError, match="skipped phases add to"):
+        summed(0, [20, 20], is_rerun=True)
+
+
+def test_a_sum_is_in_doubt_once_it_has_grown_by_less_than_the_jobs_phase():
+    assert summed(0, [10, 20], is_rerun=False)[1]
+    assert summed(3, [20, 40], is_rerun=False) == ([30, 70], False)

@@ -515,6 +515,55 @@ def test_an_item_that_did_not_count_is_made_again_under_the_next_phases_settings
     assert read(own, 3) == [10, 11, 12]
 
 
+@pytest.mark.parametrize(("level", "fetches"), [(0, 2), (10, 4)])
+def test_so_it_is_if_a_later_block_sets_them_otherwise(level, fetches):
+    class Levelled(Crops):
+        def __getitem__(self, at):
+            return fetched.append(at) or self.cursor + at
+
+    def attempt(level, items):
+        own.open()
+        source.cursor = level
+        taken = [*map(int, islice(own.streams[0], items))]
+        source.cursor = -1
+        own.close(), own.put_back()
+        return taken
+
+    own, fetched = process(data.DataLoader(source := Levelled())), []
+    attempt(0, 2), attempt(level, 0)
+    assert (attempt(level, 2), len(fetched)) == ([level, level + 1], fetches)
+
+
+def test_a_list_that_only_the_data_sets_code_names_is_resumed_in_its_order():
+    def resumed(state=b""):
+        class Rows(Crops):
+            def __getitem__(self, at):
+                return rows[at]
+
+        rows, _ = list(range(SIZE)), seed()
+        return process(data.DataLoader(Rows()), state=state, on_pass=lambda _: random.shuffle(rows))
+
+    read(own := resumed(), SIZE + 2)
+    assert read(resumed(own.counted), 5) == read(own, 5)
+
+
+def test_an_unchecked_stream_whose_sampler_shuffles_in_place_is_too():
+    def resumed(state=b""):
+        order, _ = Order(lambda own: random.shuffle(own.samples) or own.samples), seed()
+        loader = StatefulDataLoader(range(SIZE), sampler=order)
+        return process(loader, state=state, is_checked=False)
+
+    read(own := resumed(), SIZE + 2)
+    assert read(resumed(own.counted), 5) == read(own, 5)
+
+
+def test_a_look_at_its_loader_does_not_move_an_unchecked_streams_place():
+    read(own := process(loader := StatefulDataLoader(range(SIZE)), is_checked=False), 3)
+    next(iter(loader)), read(own, 2)
+    again = process(StatefulDataLoader(range(SIZE)), state=own.counted, is_checked=False)
+    assert read(again, 2) == [5, 6]
+
+
 def test_columns_that_are_shuffled_in_a_dict_are_resumed_in_their_order():
     class Table(Crops):
         def __getitem__(self, at):

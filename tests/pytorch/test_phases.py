@@ -62,6 +62,74 @@ def test_a_phase_opens_with_the_groups_and_flags_that_skipped_ones_left(job, hos
     assert (done.status, opens) == (0, [[2, True]] * (2 * hosts + 1))
 
 
+ADDS_A_GROUP = """
+    job.track(model, optimizer := torch.optim.SGD([model.weight], 1.0))
+    for total in job.phases(range(1, int(sys.argv[1]))):
+        if job.step < total:
+            total == 1 and optimizer.add_param_group({"params": model.bias})
+            optimizer.param_groups[0]["lr"] /= BEFORE
+            for step in job.steps(total):
+                with step:
+                    train(step, rates=[each["lr"] for each in optimizer.param_groups])
+        optimizer.param_groups[0]["lr"] /= AFTER
+"""
+
+
+@pytest.mark.job
+def test_the_phase_after_one_that_added_a_group_and_is_left_out_keeps_its_opening(job):
+    text = ADDS_A_GROUP.replace("BEFORE", "2").replace("AFTER", "1")
+    job(text, 2, hosts=1)
+    assert job(text, 3, hosts=1).notes[0]["rates"] == [0.25, 1.0]
+
+
+@pytest.mark.job
+def test_lines_after_it_that_ran_before_the_checkpoint_fitted_are_not_undone_in_silence(job):
+    text = ADDS_A_GROUP.replace("BEFORE", "1").replace("AFTER", "2")
+    job(text, 3, hosts=1)
+    done = job(text, 4, hosts=1)
+    assert (done.status, done.notes) == (1, []) and "even if no step is left" in done.output
+
+
+@pytest.mark.job
+@pytest.mark.parametrize(("items", "status"), [("shown(job.phases([2]))", 1), ("both()", 0)])
+def test_phases_are_not_counted_through_a_progress_bar(job, items, status):
+    text = f"""
+        def shown(items):
+            yield from items
+        def both():
+            for total in (phases := job.phases([2])):
+                yield job.steps(total)
+        job.track(model, optimizer)
+        for _, given in enumerate({items}):
+            for step in job.steps(given) if given == 2 else given:
+                with step:
+                    train(step)
+    """
+    done = job(text, hosts=1)
+    assert (done.status, "would start again" in done.output) == (status, bool(status))
+
+
+@pytest.mark.job
+def test_a_process_that_joins_at_a_loops_end_finds_its_last_steps_metrics(job):
+    done = job("""
+        job.track(model, optimizer)
+        for step in job.steps(9):
+            with step:
+                if (step.number, job.replica, job.generation) == (4, 1, 0):
+                    die_once()
+                if job.generation:
+                    open("warming", "w").close(), await_file("last")
+                elif step.number == 6:
+                    with job.long_section(120):
+                        await_file("warming")
+                job.share(score=step.number), train(step)
+            if step.committed and job.step == 9:
+                open("last", "w").close()
+        note(last=[step.number, step.shared["score"]])
+    """)
+    assert [note["last"] for note in done.notes if "last" in note] == [[8, 8]] * 2
+
+
 def built(*groups):
     weights = [torch.nn.Parameter(torch.zeros(1)) for _ in range(3)]
     optimizer = torch.optim.SGD([{"params": [weights[at] for at in each]} for each in groups])

@@ -198,6 +198,7 @@ def test_a_file_that_another_run_wrote_after_the_rehearsal_began_is_not_lost(reh
         "pathlib.Path('last').touch(); os.remove('last')",
         "os.remove('best'); os.link('last', 'best')",
         "open('last', 'w').write('1'); open('alias', 'w').write('2')",
+        "os.rename('last', 'best'); open('last', 'w'); os.remove('alias'); os.link('last', 'alias')",
         pytest.param("import torch; torch.save(1, 'last')", marks=needs_torch),
     ],
 )

@@ -1,6 +1,6 @@
 # A step after an automatic loop applied the last gradient again
 
-**Found by** an independent model tester, as a lead that it had no time to try.
+**Found by** an independent model tester, as a lead, and then by another (clients-t3), whose frozen body moved while a new head was fitted.
 
 **How it showed.** `optimizer.step()` after an automatic loop moved a bias by 0.01, though the manual says that the gradients are cleared.
 Release b67a5793 does the same. The fix of [torch-p4](gradients-gone-after-a-loop.md) had brought it back.

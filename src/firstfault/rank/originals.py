@@ -161,14 +161,21 @@ class Originals:
 
     def _is_real(self, path: Path, event: str) -> bool:
         """A new file that is only deleted or moved is likelier a draft by native code."""
-        marks = self._of_inode(path, "kept"), *map(self._mark_of, (path, *path.parents))
-        return self._is_older(path) or (event in _WRITES and not any(map(Path.exists, marks)))
+        if self._is_older(path):
+            return True
+        return event in _WRITES and not (
+            self._of_inode(path, "kept").exists() or self._is_written(path)
+        )
+
+    def _is_written(self, path: Path) -> bool:
+        return any(self._mark_of(each).exists() for each in (path, *path.parents))
 
     def _copy(self, path: Path, event: str) -> None:
         found, kept = path.lstat(), self._kept.joinpath(*path.parts[1:])
-        moved = self._of_inode(path, "moved")  # it is kept under its first name
+        moved = self._of_inode(path, "moved")
+        is_a_new_name = moved.exists() and self._is_written(path)  # it is kept under its first
         is_a_file = stat.S_ISREG(found.st_mode) or stat.S_ISLNK(found.st_mode)
-        if not (is_a_file and self._is_real(path, event)) or moved.exists():
+        if not (is_a_file and self._is_real(path, event)) or is_a_new_name:
             return
         if not self._is_older(path):  # another run wrote it, or a program that this one started
             kept = self._logs.joinpath("displaced", *path.parts[1:])

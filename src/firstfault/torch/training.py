@@ -196,6 +196,7 @@ class Training:
 
     def phases(self, phases: Iterable[T]) -> Iterator[T]:
         """One item for each loop. It leaves out those that had ended when this process began."""
+        self._passage.totals.note_phases(sys._getframe(1))
         return self._passage.phases(phases)
 
     def sampler(

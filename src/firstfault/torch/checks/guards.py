@@ -13,6 +13,7 @@ would be lost only at a restart:
 """
 
 import gc
+import sys
 import time
 from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import wraps
@@ -30,7 +31,7 @@ from firstfault.torch.checks.clipping import Probes
 from firstfault.torch.checks.loaders import UntrackedLoaders
 from firstfault.torch.loop.automatic import MANUAL, Automatic
 from firstfault.torch.refusal import RefusalError
-from firstfault.torch.state import heap, snapshot
+from firstfault.torch.state import heap, readers, snapshot
 from firstfault.torch.state.setup import parameters_of
 from firstfault.torch.state.tracked import State
 
@@ -70,7 +71,7 @@ def check_none_dropped(before: Sequence[Any], now: Sequence[Any]) -> None:
 
 
 def check_not_counted(phases: object) -> None:
-    holders = gc.get_referrers(phases)
+    holders = gc.get_referrers(phases, *readers.wrappers_of(phases, sys._getframe(1)))
     tuples = [each for each in holders if type(each) is tuple]
     for each in holders + (gc.get_referrers(*tuples) if tuples else []):
         if type(each) in (enumerate, zip):

@@ -12,6 +12,7 @@ import reprlib
 from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
+from functools import partial
 from itertools import count
 from pathlib import Path
 from typing import BinaryIO
@@ -53,6 +54,7 @@ class Start:
         self._names = (f"start {number}" for number in count())  # for what its ranks agree on
         self._loaded: bytes | None = None  # a digest of the state as the checkpoint gave it
         self._fits = self.has_checkpoint = self.is_rerun = self._lacks_a_loop = False
+        self._has_run_on = False  # the lines after the job's loop have changed state, without it
         self._own_misfit = ""
         self.warm_up: WarmUp | None = None
         self.is_in_phases = False
@@ -179,12 +181,16 @@ class Start:
         if not before:
             return True
         if before == self._digest():  # so the lines after the loop change nothing, or have not run
+            if not self._fits:  # as its loop would have, or the next would undo its own opening
+                self._read(partial(self._read_if_it_fits, is_final=True))
+                self._point.on_load()
             if course.is_closed or course.ending not in ("total", "asked"):
                 return True
             changes = self._checkpoints.next_after_origin(LINES)
             return None if changes is None else not changes
         if course.is_closed:
             self._load_again()
+        self._has_run_on = not course.is_closed
         return course.is_closed or not course.opening_changes
 
     def _load_again(self) -> None:
@@ -293,6 +299,11 @@ class Start:
         point = self._point
         if self._fits and not is_again:
             return point.state.setup.restore_the_rest()
+        if self._has_run_on and not is_again:
+            raise RefusalError(
+                "the script left out the loop that the checkpoint ends, and ran the lines after it "
+                "before that could be loaded; call job.steps there even if no step is left"
+            )
         point.metrics = {}
         if self.has_checkpoint and self._loaded != self._digest():
             self._read(point.state.read)
@@ -378,10 +389,10 @@ class Start:
         if self._lacks_a_loop:
             self._point.course.writes = None
 
-    def _read_if_it_fits(self, file: BinaryIO) -> None:
+    def _read_if_it_fits(self, file: BinaryIO, is_final: bool = False) -> None:
         state, start, self.misfit = self._point.state, file.tell(), ""
         try:
-            if not state.read(file, is_final=False):
+            if not state.read(file, is_final):
                 self._loaded = self._digest()
             self._fits = True
         except _MISFITS as error:

@@ -107,6 +107,7 @@ class Loop:
         self.has_committed = False
         self.repeats: deque[Repeat] = deque()  # to run before the replica's own next batch
         self._step: Step | None = None  # the latest attempt
+        self._given: Step | None = None  # likewise, but kept for the lines after the loop
         self._repeat: Repeat | None = None  # that it is
         self._batch, self._randomness = 0, Randomness.now()  # the replica's own, at its top
         self._seed = torch.initial_seed()  # likewise
@@ -145,7 +146,7 @@ class Loop:
         self._prepare_passes()
         self._runtime.position.begin_passes()
         self._began_s, self._metrics = time.monotonic(), {}
-        self._step = self._deal()
+        self._step = self._given = self._deal()
         self._in_hand.begin()
         state.own.open()
         return self._step
@@ -619,6 +620,7 @@ class Loop:
             return False
         if point.has_fetched:
             self._take_copy()
+        self._renew_last_step()
         point.is_in_a_loop = False
         point.show()
         point.leave(save=True)
@@ -626,6 +628,15 @@ class Loop:
         if self._automatic:
             self._automatic.note_schedules()
         return True
+
+    def _renew_last_step(self) -> None:
+        """The lines after the loop may read it, and this process may have missed the job's last."""
+        step, course = self._given, self._point.course
+        last, is_decided = course.step - 1, course.ending in ("total", "asked", "stop")
+        if step and is_decided and not (step.committed and step.number == last):
+            means = course.shared_last.items()
+            step.number = last
+            step.shared = {name: mean for name, mean in means if course.shared_in.get(name) == last}
 
     def _how_it_ends(self) -> Ending:
         course = self._point.course

@@ -115,6 +115,8 @@ class Totals:
         self._constants: tuple[object, ...] = ()
         self._sum: tuple[CodeType, object] | None = None  # the latest caller, and its running total
         self._adder: CodeType | None = None  # the caller whose running total was not the job's
+        self._sum_at_first: object = None  # that running total, before the first phase
+        self._wrong_sum = ""  # why what this process adds to it is not what the job had added
         self.doubt = ""  # about the latest total
 
     @property
@@ -125,6 +127,9 @@ class Totals:
         self._constants = frame.f_code.co_consts
         self._sum = frame.f_code, callers.running_total(frame)
 
+    def note_phases(self, frame: FrameType) -> None:
+        self._sum_at_first = callers.running_total(frame)
+
     def between_loops(self, step: int) -> int:
         """For `job.step`."""
         return ResumedStep(step) if self._skipped else step
@@ -132,7 +137,14 @@ class Totals:
     def first(self, course: Course, total: int, step: int, is_rerun: bool) -> int:
         """Of the loop that the job is in. `step` is what `job.step` has given."""
         taken = self._first(course, total, step, is_rerun)
-        if self._sum and self._sum[1] == total != taken:
+        if not (self._sum and self._sum[1] == total):
+            return taken
+        start = index(total) - (course.total - (course.earlier_total or 0))
+        if is_rerun and course.earlier_total and start == 0 and taken < course.total:
+            raise RefusalError(_falls_short(total, course.total))
+        if total != taken:
+            if not (is_rerun or start in (0, step, self._sum_at_first)):
+                self._wrong_sum = _falls_short(total, taken)
             self._adder, self._skipped, self._unexplained = self._sum[0], taken - index(total), None
         return taken
 
@@ -170,6 +182,8 @@ class Totals:
                 return total
             if named != {added}:
                 self.doubt = _falls_short(self._asked, self._asked + self._skipped)
+        elif self._sum == (self._adder, total):
+            self.doubt = self._wrong_sum
         self._asked, self._added = total, added
         return total + self._skipped
 

@@ -65,9 +65,13 @@ class Ordering:
                 part = self.parts[holder]
                 vars(part).update({name: count}) if name in vars(part) else part.set_epoch(count)
 
-    def orders(self) -> dict[tuple[str, int], bytes]:
+    def orders(self, on_pass: object) -> dict[tuple[str, int], bytes]:
         """Of each sequence, with its length."""
-        inner = [(f"{at}.{name}", v) for at, p in self.parts.items() for name, v in _within(p)]
+        inner = [
+            (f"{at}.{name}", value)
+            for at, part in self.parts.items()
+            for name, value in (*_within(part), *_named_by(_members_of(part)))
+        ] + _named_by([on_pass])
         sequences = ((path, each) for path, each in self._values() + inner if _is_a_sequence(each))
         return {(path, len(each)): _order_of(each[:HEAD]) for path, each in sequences}
 
@@ -94,9 +98,19 @@ def _within(part: object) -> list[tuple[str, Any]]:
     return found
 
 
+def _members_of(part: object) -> list[object]:
+    return [*vars(type(part)).values(), *getattr(part, "__dict__", {}).values()]
+
+
 def _named_by_its_code(part: object) -> list[tuple[str, Any]]:
-    """The generators that its methods and functions have as globals, or in their closures."""
-    members = *vars(type(part)).values(), *getattr(part, "__dict__", {}).values()
+    """The generators that its methods and functions name."""
+    named = _named_by(_members_of(part))
+    own = ((name, each) for name, each in named if each is not torch.default_generator)
+    return [(name, each) for name, each in own if isinstance(each, draws.GENERATORS)]
+
+
+def _named_by(members: list[object]) -> list[tuple[str, Any]]:
+    """What the functions among these have as globals, or in their closures."""
     found: dict[str, Any] = {}
     for function in (each for each in members if type(each) is FunctionType):
         code = function.__code__
@@ -105,8 +119,7 @@ def _named_by_its_code(part: object) -> list[tuple[str, Any]]:
         for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
             with suppress(ValueError):  # it has no value yet
                 found[name] = cell.cell_contents
-    own = ((name, each) for name, each in found.items() if each is not torch.default_generator)
-    return [(f"<{name}>", each) for name, each in own if isinstance(each, draws.GENERATORS)]
+    return [(f"<{name}>", each) for name, each in found.items()]
 
 
 def _is_a_part(value: object) -> bool:

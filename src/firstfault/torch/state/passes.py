@@ -67,6 +67,7 @@ class Pass:
         self._indices = trails.Indices(source)
         self._states: deque[tuple[int, Any, Trail | None, Any]] = deque()  # each after so many
         self._is_opening = True  # until its first item, with which a generator draws its order
+        self._iterators: list[tuple[Any, Any]] = []  # by loader, as its last read left them
         self.items: Iterator[Any]
 
     @classmethod
@@ -75,11 +76,11 @@ class Pass:
     ) -> tuple["Pass", Any]:
         """With its first item."""
         new = cls(source, place)
-        ordering, orders = new.ordering, new.ordering.orders()
+        ordering, orders = new.ordering, new.ordering.orders(on_pass)
         new.place = place._replace(first_states=ordering.states(), first_counts=ordering.counts())
         new.announce(on_pass)
         new.open()
-        item, now = new.next(), ordering.orders()
+        item, now = new.next(), ordering.orders(on_pass)
         reorders = any(now.get(key, order) != order for key, order in orders.items())
         parts = trails.of_parts(item) if place.trail and type(item) is not Failure else ()
         new.place = new.place._replace(
@@ -146,6 +147,7 @@ class Pass:
     def note_state(self) -> None:
         """Once for each attempt, since a state may be large."""
         place, source, states = self.place, self._source, self._states
+        self._take_back_iterators()
         state = source.state_dict() if hasattr(source, "state_dict") else None
         if state is None or (place.seeds and dataloaders.only_counts(source, state)):
             self.place = place._replace(drawn={place.read: ([], self.ordering.states())})
@@ -169,10 +171,23 @@ class Pass:
             generators=() if place.seeds else dataloaders.states_of_generators(source),
         )
 
+    def _take_back_iterators(self) -> None:
+        """A loader shows the state of its latest iterator, which the script may have made."""
+        for loader, iterator in self._iterators:
+            loader._iterator = iterator
+
+    def _note_iterators(self) -> None:
+        """A source that is its own iterator may be given another on purpose, as by a `reset()`."""
+        within = [] if hasattr(self._source, "__next__") else dataloaders.within(self._source)
+        loaders = (each for each in within if not each.persistent_workers)
+        self._iterators = [(each, each._iterator) for each in loaders if each._iterator is not None]
+
     @contextmanager
     def _reading(self) -> Iterator[None]:
         place = self.place
+        self._take_back_iterators()
         with ExitStack() as stack:
+            stack.callback(self._note_iterators)
             stack.enter_context(self._indices.watching())
             if place.seeds:
                 key = place.seeds[-1], place.number, self._is_opening or (place.read, place.errors)

@@ -77,6 +77,18 @@ def generators_of(keepers: Sequence[object]) -> list[object]:
     return [each for each in found if each.gi_code in codes and each.gi_frame in frames]
 
 
+def wrappers_of(inner: object, frame: FrameType) -> list[object]:
+    """The generators that were given it and pass its items on, as a progress bar's does."""
+    found = []
+    while (caller := frame.f_back) and caller.f_code.co_flags & inspect.CO_GENERATOR:
+        is_given = any(each is inner for each in caller.f_locals.values())
+        if not is_given or {"steps", "begin", "phases"}.intersection(caller.f_code.co_names):
+            break
+        found += generators_of([frame := caller])
+        inner = found[-1] if found else None
+    return found
+
+
 def open_loops(generators: Sequence[object]) -> int:
     """How many of their loops over sequences have items left, with those that they wrap."""
     loops: dict[int, Any] = {}

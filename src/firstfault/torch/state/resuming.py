@@ -102,7 +102,7 @@ class Resuming:
         place, source = self._place, self._source
         start = _Way(earlier_items=int(place.reorders))
         loads = [_Way(loads=True)] * (place.state is not None)
-        if place.trail and loads:
+        if loads and (place.trail or place.reorders):
             is_untested = place.skip < CHECKED_ITEMS
             if dataloaders.is_indexed(source) and not any(self._unloaded()):
                 if is_untested or place.reorders:  # a load shuffles once more than the pass did

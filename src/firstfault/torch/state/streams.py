@@ -66,6 +66,8 @@ class Stream:
         self._was_tried = False  # an attempt at this step has taken some
         self._settings: dict[str, Any] | None = None  # of its source, from the top until a read
         self._held_under: dict[str, Any] | None = None  # its settings, as items were given back
+        self._taken_under: dict[str, Any] = {}  # and as an attempt last took its first
+        self._are_stale = False  # those items, since this block has set its source otherwise
         self._is_steered = False  # a block has changed those before it read
         self.readers: list[object] = []  # of this attempt, that may keep a part of an item
         self.in_hand: list[dict[str, int]] = []  # the sizes of what each held at its first read
@@ -85,9 +87,10 @@ class Stream:
             self.readers = list(readers.keepers(sys._getframe().f_back))
             self.in_hand = [*map(readers.sizes_in, self.readers)]
         if self._pass and self._settings is not None:
-            self._is_steered |= self._settings != self._pass.ordering.settings()
-            self._settings = None
+            self._note_steering(self._settings, self._pass.ordering.settings())
         if self._held:
+            if self._are_stale:
+                self._held[0] = self._made_again(self._held[0])
             item = _copy_of((read := self._held.popleft()).item)
             for generator, before, after in read.draws:
                 if generator.get_state().equal(before):  # it is in `own=`, and has been set back
@@ -96,6 +99,8 @@ class Stream:
             item = (read := self._read()).item
             read = read._replace(item=_copy_of(item) if self.is_open else None)
         if self.is_open:
+            if self._pass and not self._taken:
+                self._taken_under = self._pass.ordering.settings()
             self._taken.append(read)
         else:
             self._counted, self._taken = read.place, []
@@ -114,10 +119,12 @@ class Stream:
         if not self._counted.read:  # a new process may begin in a phase that is seeded otherwise
             self._counted = self._counted._replace(seeds=self._seeds)
             self._at_top = draws.reseeded(self._at_top or self._seeds, self._left, self._number)
-        self._settings = self._pass.ordering.settings() if self._pass else None
-        before, self._held_under = self._held_under, None
-        if before not in (None, self._settings):
+        self._settings = self._settings_now()
+        self._are_stale = False
+        if self._held_under not in (None, self._settings):
             self._held = deque(map(self._made_again, self._held))
+            self._held_under = self._settings = self._settings_now()
+            self._taken_under = self._settings or {}
 
     def shut(self) -> None:
         if self.is_open and not self._counted.read:
@@ -218,6 +225,18 @@ class Stream:
         return place._replace(order=order if isinstance(order, torch.Tensor) else None)
 
     # Reading.
+
+    def _settings_now(self) -> dict[str, Any] | None:
+        return self._pass.ordering.settings() if self._pass else None
+
+    def _note_steering(self, at_top: dict[str, Any], now: dict[str, Any]) -> None:
+        """At an attempt's first read. What it was given back may be of an earlier step."""
+        steered = dict(now.items() - at_top.items())
+        self._is_steered |= at_top != now
+        self._are_stale = self._held_under is not None and not (
+            steered.items() <= self._taken_under.items()
+        )
+        self._settings = self._held_under = None
 
     def _place(self) -> Place:
         return self._taken[-1].place if self._taken else self._counted
