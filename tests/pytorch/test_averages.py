@@ -54,11 +54,11 @@ def test_an_untracked_average_is_refused(update, rates):
         train(update, rates=rates)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a known issue")
-def test_so_is_one_whose_earlier_values_are_kept():
+@pytest.mark.parametrize("move", [in_place, anew])
+def test_so_is_one_whose_earlier_values_are_kept(move):
     def update(kept, weight):
         kept.history.append(kept.value.clone())
-        in_place(kept, weight)
+        move(kept, weight)
 
     with pytest.raises(RefusalError, match="is a running average"):
         train(update)

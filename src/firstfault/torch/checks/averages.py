@@ -60,7 +60,7 @@ class UntrackedAverages:
             }
             is_own = np.array([row.tobytes() not in known for row in others], bool)
             looks.append(_Look(weight, others[is_own][:MAX_ALIKE], tracked))
-            latest = looks[-IN_A_ROW - 1 :]
+            latest = looks[-IN_A_ROW - 2 :]
             if (
                 _has_an_average(latest)
                 and not _has_an_average([each._replace(others=each.tracked) for each in latest])
@@ -126,13 +126,15 @@ def _is_plain(each: torch.Tensor) -> bool:
 def _has_an_average(looks: list[_Look]) -> bool:
     if len(looks) <= IN_A_ROW or len({len(each.weight) for each in looks}) > 1:
         return False
+    earliest, looks = looks[0], looks[-IN_A_ROW - 1 :]
     rows = looks[0].others
+    # One that lies still is nobody's past. An earlier value that the script keeps was new once.
+    rows = rows[~(_are_in(rows, earliest) & _are_in(rows, looks[1]))]
     with np.errstate(all="ignore"):
         for before, after in pairwise(looks):
             follows = np.zeros(len(after.others), bool)
-            is_kept = (after.others[:, None] == before.others).all(2).any(1)
-            has_moved = ~(rows[:, None] == after.others).all(2).any(1)
-            for row in rows[has_moved]:
+            is_kept = _are_in(after.others, before)
+            for row in rows:
                 moves = after.others - row
                 # A mix with fixed weights moves as the weight does, and holds nothing of its own.
                 is_new = ~is_kept & np.isnan(_fractions(moves, after.weight - before.weight))
@@ -141,6 +143,10 @@ def _has_an_average(looks: list[_Look]) -> bool:
                     follows |= is_new & (fractions > 0) & (fractions < MAX_FRACTION)
             rows = after.others[follows]
     return bool(len(rows))
+
+
+def _are_in(rows: np.ndarray, look: _Look) -> np.ndarray:
+    return np.asarray((rows[:, None] == look.others).all(2).any(1))
 
 
 def _fractions(moves: np.ndarray, way: np.ndarray) -> np.ndarray:
