@@ -12,13 +12,16 @@ SCRIPT = """
 has = sys.argv[2:].__contains__
 optimizer = torch.optim.SGD(model.parameters(), 0.01, momentum=0.5)
 job.track(model, optimizer)
-for step in job.steps(16):
+for step in job.steps(10 if has("ends there") else 16):
     with step:
         if has("all die") and step.number == 10 and not job.generation:
             await_checkpoint(10)
             die_once()
         model(torch.ones(2) * step.batch).sum().backward()
-    is_due = step.committed and (job.replica, job.step) == (0, int(sys.argv[1]))
+    if has("twins lag") and (job.replica, job.step, job.generation) == (1, 10, 0):
+        await_checkpoint(10)
+        die_once()
+    is_due = step.committed and (job.replica, job.step) == (has("twin"), int(sys.argv[1]))
     if is_due and (has("always") or not job.generation):
         moment = optimizer.state[model.weight]["momentum_buffer"]
         (moment if has("moment") else model.weight.data).fill_(1234.5)
@@ -33,9 +36,26 @@ def test_a_wrong_update_in_the_writer_is_not_saved(job, tmp_path, where):
     assert (done.status, struct.pack("<2f", 1234.5, 1234.5) in saved) == (0, False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no vote has compared what it saved")
-def test_nor_is_it_loaded_if_the_job_dies_before_its_next_vote(job):
-    assert job(SCRIPT, 10, "all die", hosts=3).notes[0]["weight"] < 100
+@pytest.mark.parametrize("hosts", [2, 3])
+def test_nor_is_it_loaded_if_the_job_dies_before_its_next_vote(job, hosts):
+    assert job(SCRIPT, 10, "all die", hosts=hosts).notes[0]["weight"] < 100
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like any sound checkpoint")
+def test_nor_if_it_dies_before_any_twin_has_come_to_that_step(job):
+    assert job(SCRIPT, 10, "all die", "twins lag").notes[0]["weight"] < 100
+
+
+def test_one_odd_twin_of_two_costs_no_checkpoint(job):
+    done = job(SCRIPT, 10, "all die", "twin", hosts=3)
+    assert done.notes[0]["weight"] < 100 and "must start again" not in done.output
+    assert "lineage-0/step-10" in done.output
+
+
+def test_a_rerun_is_refused_a_disputed_checkpoint_at_a_loops_end(job, tmp_path):
+    assert job(SCRIPT, 10, "ends there").status == 1
+    done = job(SCRIPT, 0)
+    assert done.status == 1 and "step 10 differs from what its writer's twins held" in done.output
 
 
 def test_two_replicas_outlive_a_flipped_weight(job):
@@ -66,3 +86,24 @@ def test_two_replicas_outlive_a_weight_that_flips_after_a_replacement(job):
                 model.weight.data.fill_(1234.5)
     """
     assert job(script).status == 0
+
+
+def test_a_joiner_that_was_sent_a_weight_as_the_passes_began_to_change_it_does_not_count(job):
+    script = """
+        large = torch.nn.Parameter(torch.ones(1000))
+        optimizer.add_param_group({"params": [large]})
+        job.track(model, optimizer)
+        for step in job.steps(10):
+            with step:
+                model.bias.data.add_(1)  # so that no attempt is repeated
+                if step.number == 6:
+                    large.data.mul_(0.5)
+                if (job.replica, step.number) == (1, 2):
+                    die_once()
+                if (job.replica, step.number) == (0, 5):
+                    await_return()
+                large.square().sum().backward()
+        note(weight=large.max().item())
+    """
+    done = job(script)
+    assert [each["weight"] for each in done.notes] == [pytest.approx(0.5 * 0.98**10)] * 2

@@ -253,14 +253,10 @@ def test_gradients_that_fsdp2_has_not_synced_are_refused():
         dist.destroy_process_group()
 
 
-AT_ONCE = pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="no step has shown it yet"))
-
-
-@pytest.mark.parametrize("steps", [AT_ONCE, 2])
-def test_a_later_change_of_a_large_weight_through_data_is_not_sent_to_a_joiner(steps):
+def test_a_later_change_of_a_large_weight_through_data_is_not_sent_to_a_joiner():
     state = State([model := torch.nn.Linear(64, 64)], [])
     attempts(state, int)
-    for _ in range(steps):
+    for _ in range(2):
         state.mark()
         before, at_top = model.weight.clone(), state.snapshot(Course())
         model.weight.data.mul_(0.5)

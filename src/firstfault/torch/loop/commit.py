@@ -333,6 +333,8 @@ class CommitPoint:
         finally:
             fetcher.close()
         if again:
+            if self._offer and Course.decode(again.manifest.header).changing > self.course.changing:
+                self._runtime.restart("its twin's passes changed a weight that it was copying")
             self._load(again, is_at_top=not self._offer)
             for buffer, own in zip(self.state.buffers(), buffers, strict=False):
                 buffer.detach().copy_(own)

@@ -43,6 +43,8 @@ class Course(Struct):
     asks_for_batch: bool | None = None  # likewise, `step.batch`. None is unknown
     shared: dict[str, float] = {}  # in a checkpoint, what its writer had yet to share
     is_to_stop: bool = False  # likewise, it had called `job.stop`
+    learned: bytes = b""  # likewise, a digest for its twins to vouch for
+    changing: int = 0  # in a twin's copy, how many large weights it knew the passes to change
     shared_in: dict[str, int] = {}  # the latest step that had each metric
     shared_last: dict[str, float] = {}  # and its mean in that step, for a warm-up
     # The latest loop.

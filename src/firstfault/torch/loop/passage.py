@@ -21,7 +21,7 @@ from typing import Any, NoReturn, TypeVar
 import xxhash
 
 from firstfault.torch.checkpoints.saving import IDLE_LINES, LINES, Checkpoints
-from firstfault.torch.checks import guards, own_state
+from firstfault.torch.checks import guards, own_state, vouching
 from firstfault.torch.checks.differences import OTHER_SHARD_S
 from firstfault.torch.checks.updates import Updates
 from firstfault.torch.loop import callers, exits
@@ -123,6 +123,7 @@ class Passage:
         with self._refusing(), heap.thawed():
             if not self.start:
                 raise RefusalError("call track() before steps(), with all that will ever train")
+            self._check_is_vouched_for(self.start)
             own = [own] if hasattr(own, "state_dict") else list(own)
             guards.check_kinds(shared, own)
             guards.check_none_dropped(self._tracked, [*shared, *own])
@@ -140,6 +141,16 @@ class Passage:
             self.start.resume(has_loaded_own)
             self._at_phase = self._digest() if self._runtime.driver.restores else b""
             self._versions = [each._version for each in point.state.parameters()]
+
+    def _check_is_vouched_for(self, start: Start) -> None:
+        course = self._point.course
+        if start.has_checkpoint and vouching.is_disputed(self._checkpoints, course):
+            why = f"the checkpoint of step {course.step} differs from what its writer's twins held"
+            self._latecomers.restart_before(course, why)
+            raise RefusalError(
+                f"{why}; remove its folder to resume from the one before it, or only its "
+                "next-digest files to load it as it is, and run the job again"
+            )
 
     def phases(self, items: Iterable[T]) -> Iterator[T]:
         phases = self._phases(items)

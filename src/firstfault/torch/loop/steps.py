@@ -26,7 +26,7 @@ from firstfault.job.view import Checkpoint
 from firstfault.rank.driver import effects
 from firstfault.torch import skeleton
 from firstfault.torch.checkpoints.saving import Checkpoints, Late
-from firstfault.torch.checks import division, own_state
+from firstfault.torch.checks import division, own_state, vouching
 from firstfault.torch.checks.averages import UntrackedAverages
 from firstfault.torch.checks.clipping import Probes
 from firstfault.torch.checks.guards import Guards
@@ -117,6 +117,7 @@ class Loop:
         self._has_failed = False  # its block raised
         self._is_torn = False  # from an offer until its answer has been acted on in full
         self._first_step, self._attempts, self._began_s = point.course.step, 0, 0.0
+        self._vouched_at = -1  # the latest step for whose checkpoint twins leave their digests
         self._is_own_in_doubt = True  # a bare object may be ahead of the job
         self.is_over = False  # the job has left this loop, or has decided to
         self.ending: Ending | None = None  # how, if this process has taken part in that
@@ -177,15 +178,26 @@ class Loop:
             )
         self._is_own_in_doubt = False
         number = point.course.step
-        if is_after_a_step and (
-            number % point.checkpoint_steps == 0 or number == point.course.save_at
-        ):
+        self._state.reshard()
+        if is_after_a_step and self._is_at_a_checkpoint:
             late = Late(point.metrics, is_to_stop=point.is_to_stop)
             self._checkpoints.note_waiting(self._driver.view, number, late)
-        self._state.reshard()
+            self._vouch()
         self._averages.at_top(number)
         for order in self._runtime.take_orders(effects.Save):
             self.save(order.step, is_last=False)
+
+    @property
+    def _is_at_a_checkpoint(self) -> bool:
+        course = self._point.course
+        return course.step % self._point.checkpoint_steps == 0 or course.step == course.save_at
+
+    def _vouch(self) -> None:
+        course = self._point.course
+        if len(course.dealt) > 1 and self._vouched_at != course.step:
+            self._vouched_at = course.step
+            with self._point.whole_state():
+                vouching.vouch(self._runtime, self._checkpoints, course, self._state)
 
     def _prepare_passes(self) -> None:
         point, state = self._point, self._state
@@ -609,6 +621,8 @@ class Loop:
         if versions := self._versions:
             self.note_weights()
             self.is_altered = versions != self._versions and not point.course.is_closed
+        if was_in_step and self.has_committed and self._is_at_a_checkpoint and not self.is_altered:
+            self._vouch()
         have_left = point.leave(is_first=True)
         while have_left and not point.holds_state:  # that was the end of a loop that it skipped
             have_left = point.leave(is_first=True)
@@ -673,6 +687,7 @@ class Loop:
             if path := state.not_finite():
                 return self._checkpoints.decline(step, f"{path} is not finite")
             course = replace(point.course, shared=dict(point.metrics), is_to_stop=point.is_to_stop)
+            course.learned = state.digest_of_learned() if step == self._vouched_at else b""
             snapshot = partial(state.for_a_checkpoint, course)
             is_left_early = course.ending == "break"
             self._checkpoints.save(self._driver.view, step, snapshot, is_last, is_left_early)

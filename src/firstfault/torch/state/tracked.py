@@ -11,6 +11,7 @@ from contextlib import ExitStack, contextmanager
 from typing import Any, BinaryIO, Protocol
 
 import torch
+from msgspec.structs import replace
 from torch.nn.utils import prune
 from torch.optim import Optimizer
 
@@ -230,6 +231,14 @@ class State:
     def digest(self) -> bytes:
         return digests.of_tree(self.tree())
 
+    def digest_of_learned(self) -> bytes:
+        """Of the weights and the optimizers' tensors. Empty if twins' may differ at a top."""
+        if self._changed_early or self._changed_later:
+            return b""
+        alike = snapshot.dense(self.without_buffers())
+        paths = alike.keys() & self.reusable()
+        return digests.of_tree([{path: alike[path] for path in paths}, self._loose()])
+
     def digests_of_weights(self) -> dict[torch.Tensor, bytes]:
         self.settle()
         parts = {each: skeleton.local(each) for each in self.parameters()}
@@ -337,14 +346,15 @@ class State:
 
     def snapshot(self, course: Course) -> Snapshot:
         """It stays as it is through the script's passes, unless those change what they have not."""
+        weights = [*map(skeleton.local, self._changed_early | self._changed_later)]
+        course = replace(course, changing=sum(each.nbytes > SMALL_BYTES for each in weights))
         manifest, tensors = Snapshot.of(
             self.for_a_twin() | self._left_over(course), course.encode()
         )
         buffers = (each for each in self.inventory.state().values() if each is not None)
         if self._served_digests == {} and not self._marked_digests:
             self._served_digests = self.digests_of_weights()
-        changing = *buffers, *map(skeleton.local, self._changed_early | self._changed_later)
-        may_change = set(map(skeleton.identity, changing))
+        may_change = set(map(skeleton.identity, (*buffers, *weights)))
         kept = [
             each.clone()
             if each.nbytes <= SMALL_BYTES or skeleton.identity(each) in may_change
