@@ -8,11 +8,14 @@
 earlier run in the same process had left, and that never moved, so gave the copy a first move that its original had not made.
 Which tensors were left depended on the order of the tests, and on when garbage was collected.
 
-**Fix.** A tensor whose values are still there at the next step has not moved, and is nobody's past. The tests also collect
+**Fix.** A tensor whose values were there at the step before, and are still there at the next, is nobody's past. The tests also collect
 garbage first, since a leftover that is freed between two steps would still count.
 
-**Cost.** An untracked average is not noticed if the script also keeps its last value, as an independent model reader saw.
-`test_so_is_one_whose_earlier_values_are_kept` is the expected failure. We tried instead to offer the tracked average the same pasts as
-its copy. That kept this refusal, but the sound script was refused again.
+**What the first fix broke.** It asked only about the next step, and so missed an untracked average whose earlier values the script kept too,
+as an independent model reader saw. Offering the tracked average the same pasts as its copy failed: the sound script was refused again.
+But each of those was new once, which a leftover never is.
 
-**Test.** `test_a_tensor_that_lies_still_is_not_taken_for_that_copys_past`, which fails without the fix.
+**Cost.** Such an average is found one step later than others.
+
+**Tests.** `test_a_tensor_that_lies_still_is_not_taken_for_that_copys_past`, which fails without the fix, and
+`test_so_is_one_whose_earlier_values_are_kept`, which fails with the first one.

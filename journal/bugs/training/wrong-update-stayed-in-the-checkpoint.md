@@ -19,12 +19,18 @@ a whole interval of sound work, which is far likelier. Neither was built.
 **A late second save.** `test_a_second_save_that_wakes_late_harms_no_checkpoint` pauses it at three points, while the job prunes, restarts,
 is rerun or saves on. No later checkpoint and no open file changed, and a step that it revives is pruned again.
 
-**Cost.** One more hash of the state for each checkpoint.
+**A job that dies before that vote** used to load the wrong shard: a weight of 1234.5 where the twins held under 1. Now the checkpoint holds a
+digest of the weights and the optimizers' tensors, and two twins leave theirs beside it. It is passed over if both outvote it, or if none agrees
+and its writer never applied the next step. A rerun cannot pass one over, so it is refused, and told both ways on. The first draft left out a
+loop's last step, whose save comes before the vote to leave.
 
-**Still open.** A job that dies before the second save loads the wrong one. No twin's state is left
-to hold it against, so it looks like any sound checkpoint. A fix is left to finish. The checkpoint holds a digest of the weights and
-the optimizers' tensors, and two twins leave theirs beside it. It is passed over if both outvote it, or if none agrees and its writer never
-applied the next step. A draft of that made the expected failure pass once. It got no other test, and so was left out.
+**Cost.** Two more hashes of the state for each checkpoint, in its writer and two twins, and two small files for each shard. Of two replicas that
+differ, the twin may be the wrong one, and a sound checkpoint is then passed over.
 
-**Test.** `test_a_wrong_update_in_the_writer_is_not_saved`, and the expected failure
-`test_nor_is_it_loaded_if_the_job_dies_before_its_next_vote`.
+**Still open.** If the job dies before any twin has come to that step, the folder holds only the writer's word. So does that of a sound job that
+dies there, or whose writer trains alone. To pass over all those would lose a saved checkpoint at an ordinary fault. Loops whose passes change
+weights leave no digest either, since sound twins may differ at a top.
+
+**Tests.** `test_a_wrong_update_in_the_writer_is_not_saved`, `test_nor_is_it_loaded_if_the_job_dies_before_its_next_vote`,
+`test_one_odd_twin_of_two_costs_no_checkpoint`, `test_a_rerun_is_refused_a_disputed_checkpoint_at_a_loops_end`, and the expected failure
+`test_nor_if_it_dies_before_any_twin_has_come_to_that_step`.
