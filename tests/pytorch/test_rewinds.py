@@ -441,6 +441,20 @@ def test_a_flat_buffer_that_is_zeroed_as_it_is_made_is_still_owed_its_sum():
     assert made_late().tolist() == [2, 2]
 
 
+@pytest.mark.parametrize("dropped", [0, 1])
+@pytest.mark.parametrize("line", ["f[:] = 0", "f[:1] = 0", "f /= 2", "f[1:].mul_(3)"])
+def test_a_flat_sum_is_owed_as_the_script_has_changed_it(line, dropped):
+    state, theirs = (State([torch.optim.SGD([torch.zeros(1)])], []) for _ in range(2))
+    plain, flat = torch.zeros(2), torch.zeros(2)
+    attempts(state, lambda: state.carriers([plain.add_(2)]), dropped=0)
+    state.unapplied = set(state.parameters())
+    through_a_file(state, theirs)
+    for each in (plain, flat):
+        exec(line, {"f": each})
+    attempts(theirs, lambda: theirs.carriers([flat.add_(1)]), dropped)
+    assert flat.equal(plain + 1)
+
+
 def test_a_spent_gradient_that_the_script_holds_begins_the_next_loop_as_zeros():
     module, state = holding(None)
     module(torch.ones(2)).square().sum().backward()

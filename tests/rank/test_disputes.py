@@ -201,3 +201,21 @@ def test_an_error_that_no_twin_repeats_leaves_the_very_evidence_of_an_odd_batch(
         job.replicas = range(replicas)
         job.train()
     assert faulty.review.twins == odd.review.twins
+
+
+def test_either_of_two_replicas_leaves_the_same_evidence_of_a_small_error():
+    """In the second job that step's batches have larger gradients, and replica 0 is too low."""
+    high, low = Job(2, broken(1.25, 1)), Job(2, lambda by, *_: 1.25 * broken(0.8, 0)(by))
+    patrol(high), patrol(low)
+    assert high.review.twins == low.review.twins
+
+
+def test_other_settings_in_an_unverified_loop_leave_the_very_evidence_of_an_easy_batch():
+    faulty, easy = (Job(3, lambda by, *_: 1 + by / 2, calibrates=False) for _ in range(2))
+    for job in (faulty, easy):
+        job.train()
+        job.new = {1}
+    faulty.compute = lambda by, *_: 0.75 if by == 1 else 1 + by / 2
+    easy.compute = lambda by, of, _: (1 + by / 2) * (0.5 if of == 1 else 1)
+    faulty.train(), easy.train()
+    assert faulty.review.twins == easy.review.twins

@@ -21,15 +21,21 @@ again at its own loop, so the lines that only lead there clear nothing.
 an independent model tester found (torch-s4). Only memory that was there at the load now counts:
 `test_a_flat_buffer_that_is_zeroed_as_it_is_made_is_still_owed_its_sum`.
 
-**Options.** A tensor's version moves for an addition too. Searching the heap for a tensor of the
-buffer's shape would write into another if the buffer is made late. Neither was built.
+**Other lines.** We ran three attempts on a saved sum, with ten lines between the load and the next pass. The first fix got three right.
 
-**Still open.** A buffer that is cleared in another way, as by `*= 0` or in compiled code, or that is
-made anew, is as before. So is a line between two loops that reads the sum, which finds zeros. The
+| Attempt | Right | What it got wrong |
+|---|---|---|
+| Search the heap for the one tensor of zeros with the buffer's shape, and load the sum into it | 10, if no attempt is repeated | With a buffer that is made late, it wrote the sum into the script's own tally, and lost it. That script had been right |
+| Take a buffer whose version has moved, and that is still zero, for cleared | 5 | A harmless `clamp_` lost the whole sum, and so did `flat[:1] = 0` and `flat /= 2` |
+| Also note `flat[:] = 0`, and products and divisions by plain numbers | 7 | Nothing that had been right |
+
+The third is the fix. It is exact, since those calls do to a sum what they do to each part.
+
+**Still open.** A line between two loops that reads the sum finds zeros, and only the first attempt mended that. A buffer that is made anew
+there looks like one that is made at its first use, which is still owed its sum. `copy_`, other arithmetic and compiled code are not heard. The
 guess of torch-p7 stays for those, and still loses a sum that begins after two updates in a row.
 
 **Cost.** Such a checkpoint is read twice.
 
-**Tests.** `test_a_flat_sum_that_is_cleared_between_loops_stays_so_after_a_checkpoint_there`, whose
-case of `*= 0` is an expected failure, and
-`test_the_flat_gradient_of_an_update_that_was_skipped_is_not_added_to_the_next[2]`.
+**Tests.** `test_a_flat_sum_that_is_cleared_between_loops_stays_so_after_a_checkpoint_there`, whose case of a new buffer is an expected failure,
+`test_a_flat_sum_is_owed_as_the_script_has_changed_it`, and `test_the_flat_gradient_of_an_update_that_was_skipped_is_not_added_to_the_next[2]`.

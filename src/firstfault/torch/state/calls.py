@@ -9,6 +9,7 @@ import weakref
 from collections.abc import Callable, Iterable
 from contextlib import ExitStack
 from functools import partial, wraps
+from types import EllipsisType
 from typing import Any
 from unittest.mock import patch
 
@@ -57,27 +58,42 @@ def _has_memory(tensor: torch.Tensor) -> bool:
 
 
 class Cleared:
-    """What the script zeroes from now until `end`. To zero a newer tensor is only to make it."""
+    """What the script zeroes or scales until `end`. To zero a newer tensor is only to make it."""
 
     def __init__(self) -> None:
-        self._parts: weakref.WeakKeyDictionary[Any, dict[Any, int]] = weakref.WeakKeyDictionary()
+        self._calls: weakref.WeakKeyDictionary[Any, list[Any]] = weakref.WeakKeyDictionary()
         for each in gc.get_objects():
             if type(each) is torch.Tensor and _has_memory(each):
-                self._parts[each.untyped_storage()] = {}
+                self._calls[each.untyped_storage()] = []
         self.tops = 0  # of attempts, since it began
-        self.end = overhear(("zero_", "fill_", "_foreach_zero_"), self._note).close
+        patches = overhear(("zero_", "fill_", "_foreach_zero_"), lambda part, *_: self._note(part))
+        patches.enter_context(overhear(["__setitem__"], self._on_set))
+        patches.enter_context(overhear(("mul_", "__imul__"), partial(self._on_factor, 1)))
+        patches.enter_context(overhear(("div_", "__itruediv__"), partial(self._on_factor, -1)))
+        self.end = patches.close
 
-    def _note(self, tensor: torch.Tensor, *_: object) -> None:
+    def _note(self, tensor: torch.Tensor, factor: float = 0) -> None:
         part = tensor.dtype, tensor.shape, tensor.stride(), tensor.storage_offset()
-        self._parts.get(tensor.untyped_storage(), {}).setdefault(part, self.tops)
+        self._calls.get(tensor.untyped_storage(), []).append((part, self.tops, factor))
+
+    def _on_set(self, tensor: torch.Tensor, rest: tuple[Any, ...], _: object) -> None:
+        match rest:
+            case (slice() | EllipsisType() as index, int() | float()):
+                self._note(tensor[index])
+
+    def _on_factor(self, power: int, tensor: torch.Tensor, rest: Any, _: object) -> None:
+        match rest:
+            case (int() | float() as number,):
+                self._note(tensor, number and number**power)
 
     def rest_of(self, value: torch.Tensor, buffer: torch.Tensor, at_top: bool) -> torch.Tensor:
-        """What would be left of `value` now, or at the latest top, had `buffer` held it."""
-        if not (parts := self._parts.get(storage := buffer.untyped_storage())):
+        """What the calls before the latest top, or since, would leave of `value` in `buffer`."""
+        if not (calls := self._calls.get(storage := buffer.untyped_storage())):
             return value
-        is_cleared = buffer.new_zeros(storage.nbytes() // buffer.element_size(), dtype=torch.bool)
-        for (dtype, *place), tops in parts.items():
-            if dtype == buffer.dtype and not (at_top and tops == self.tops):
-                is_cleared.as_strided(*place).fill_(True)
-        own = is_cleared.as_strided(buffer.shape, buffer.stride(), buffer.storage_offset())
-        return value.masked_fill(own, 0)
+        whole = buffer.new_zeros(storage.nbytes() // buffer.element_size())
+        own = whole.as_strided(buffer.shape, buffer.stride(), buffer.storage_offset()).copy_(value)
+        for (dtype, *place), tops, factor in calls:
+            if dtype == buffer.dtype and at_top != (tops == self.tops):
+                part = whole.as_strided(*place)
+                part.mul_(factor) if factor else part.zero_()
+        return own
