@@ -15,7 +15,7 @@ _NAMES = "next-digest-a", "next-digest-b"
 def vouch(runtime: Runtime, checkpoints: Checkpoints, course: Course, state: State) -> None:
     twins = (each for each in course.dealt if each != runtime.driver.writer)
     for name, twin in zip(_NAMES, twins, strict=False):
-        if twin == runtime.replica:
+        if twin == runtime.replica and not state.not_finite():  # which no writer saves
             digest = state.digest_of_learned()
             checkpoints.note_next(runtime.driver.view, course.step, digest.__bytes__, name)
 
