@@ -54,6 +54,19 @@ def test_an_untracked_average_is_refused(update, rates):
         train(update, rates=rates)
 
 
+def slowly(kept, weight):
+    kept.value.mul_(0.9999).add_(weight, alpha=0.0001)
+
+
+TOO_SLOW = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it only rounds")
+
+
+@pytest.mark.parametrize("rate", [1e-5, pytest.param(1e-7, marks=TOO_SLOW)])
+def test_so_is_one_that_moves_little_more_than_it_rounds(rate):
+    with pytest.raises(RefusalError, match="is a running average"):
+        train(slowly, rates=(rate,) * 8)
+
+
 @pytest.mark.parametrize("move", [in_place, anew])
 def test_so_is_one_whose_earlier_values_are_kept(move):
     def update(kept, weight):
@@ -120,3 +133,16 @@ def test_a_tensor_that_lies_still_is_not_taken_for_that_copys_past():
 )
 def test_nor_is_what_follows_from_the_latest_weights(update, noise):
     train(update, noise=noise)
+
+
+@pytest.mark.parametrize("rate", [1e-8, 1e-5])
+@pytest.mark.parametrize(
+    "update",
+    [
+        lambda kept, weight: kept.history.append(weight.clone()),
+        lambda kept, weight: kept.value.mul_(1 + 1e-3).div_(1 + 1e-3),
+        lambda kept, weight: kept.value.copy_(0.999 * kept.first + 0.001 * weight),
+    ],
+)
+def test_nor_is_what_only_rounds(update, rate):
+    train(update, rates=(rate,) * 8)

@@ -29,6 +29,10 @@ MAX_ALIKE = 64  # tensors of one shape
 FIT = 0.1  # the part of a move that rounding may leave unexplained
 MAX_FRACTION = 0.95  # a copy goes all the way, and holds nothing of its own
 
+# An average as slow as 0.9999 moves by little more than 32 bits round it.
+SLOW_FRACTION, ROUNDING = 0.01, float(np.finfo(np.float32).eps)
+BEYOND_CHANCE = 4  # standard deviations, by which its way must fit such a move best
+
 
 class _Look(NamedTuple):
     weight: np.ndarray  # some of its elements
@@ -137,12 +141,23 @@ def _has_an_average(looks: list[_Look]) -> bool:
             for row in rows:
                 moves = after.others - row
                 # A mix with fixed weights moves as the weight does, and holds nothing of its own.
-                is_new = ~is_kept & np.isnan(_fractions(moves, after.weight - before.weight))
+                step = after.weight - before.weight
+                is_new = ~is_kept & np.isnan(_fractions(moves, step))
                 for target in (after.weight, before.weight):
                     fractions = _fractions(moves, target - row)
-                    follows |= is_new & (fractions > 0) & (fractions < MAX_FRACTION)
+                    is_part = (fractions > 0) & (fractions < MAX_FRACTION)
+                    follows |= is_new & (is_part | _creep(moves, target - row, row, step))
             rows = after.others[follows]
     return bool(len(rows))
+
+
+def _creep(moves: np.ndarray, way: np.ndarray, start: np.ndarray, other: np.ndarray) -> np.ndarray:
+    """Whether each is a tiny part of that way, and not of the other, but for `start`'s rounding."""
+    rests = [moves - np.outer(moves @ each / (each @ each), each) for each in (way, other)]
+    own, rival = ((each**2).sum(1) for each in rests)
+    fractions = moves @ way / (way @ way)
+    is_tiny = (fractions > 0) & (fractions < SLOW_FRACTION) & (own < ROUNDING**2 * (start @ start))
+    return np.asarray(is_tiny & (len(way) * (rival - own) > BEYOND_CHANCE**2 * own))
 
 
 def _are_in(rows: np.ndarray, look: _Look) -> np.ndarray:

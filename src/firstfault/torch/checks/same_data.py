@@ -1,7 +1,7 @@
 """Refuses a job whose replicas all read the same data.
 
 That shows as equal gradients, unless dropout or augmentation hides it. So what the replicas read
-from their streams and loaders is compared too.
+from their streams, loaders and samplers is compared too.
 
 A test may give every replica one constant batch on purpose. So gradients are compared only if the
 script has some way to choose its data, and that way is not `step.batch`: a rank within its replica,
@@ -69,14 +69,15 @@ class SameItems:
         self._own, self._replica_size = own, replica_size
         self._shards: dict[int, bytes] = {}  # by loader
         self._equal: set[bytes] = set()
+        self.sampled: list[tuple[int, ...]] = []  # what `job.sampler` has given in this attempt
 
     def digest(self, asked_for_batch: bool) -> bytes:
         """Of this attempt's data. Empty if something else may choose what it trains on."""
         own = self._own
         sources = [each for each in own.streams if each.taken()] + own.bare
-        if not sources or not all(each.is_checked for each in own.streams):
+        if not (sources or self.sampled) or not all(each.is_checked for each in own.streams):
             return b""
-        if all(shards := [self._shard_of(each) for each in sources]):
+        if sources and all(shards := [self._shard_of(each) for each in sources]):
             orders = (dataloaders.sampler_of(_loaders_of(each)[0]) for each in sources)
             is_default = all(each in SameData.defaults for each in orders)
             if is_default or not asked_for_batch:
@@ -87,7 +88,7 @@ class SameItems:
             [each.state_dict() for each in own.objects if type(each) is Counts]
         )
         places = [leaf for _, leaf in counts if not _is_a_measure(leaf)]
-        items = trails.of_all([each.taken() for each in own.streams])
+        items = trails.of_all([each.taken() for each in own.streams] if sources else self.sampled)
         return b"items " + items + _BESIDE + digests.of_tree(places)
 
     def compare(self, twins: Sequence[bytes], is_verified: bool) -> None:

@@ -254,6 +254,8 @@ class Passage:
 
     def note_sampler(self, key: Key, batch: int) -> None:
         course = self._point.course
+        if self.loop and self.loop.is_reading:
+            self.loop.same_items.sampled.append((*key, int(batch)))
         if self.loop and key not in course.samplers:
             if not self.loop.has_committed:
                 takes_over = self._has_left_one and batch == self.loop.batch

@@ -102,7 +102,7 @@ class Loop:
         self._in_hand = own_state.InHand(self._state.own, is_on=point.holds_state)
         self._leftovers = Leftovers(self._state.own.streams, has_twins=runtime.job.dp > 1)
         self._is_to_run_twice, self._updates = False, updates
-        self._same_items = SameItems(self._state.own, runtime.topology.shards)
+        self.same_items = SameItems(self._state.own, runtime.topology.shards)
         self._averages = UntrackedAverages(self._state)
         self.has_committed = False
         self.repeats: deque[Repeat] = deque()  # to run before the replica's own next batch
@@ -149,6 +149,7 @@ class Loop:
         self._began_s, self._metrics = time.monotonic(), {}
         self._step = self._given = self._deal()
         self._in_hand.begin()
+        self.same_items.sampled.clear()
         state.own.open()
         return self._step
 
@@ -405,7 +406,7 @@ class Loop:
         if self._runtime.job.dp > 1 and step.number <= self._first_step + FIRST_CHECKS:
             is_a_seed = torch.initial_seed() != self._seed and not point.course.samplers
             chooses_data = step.batch_was_asked_for and not is_a_seed
-            place = replace(place, items=self._same_items.digest(chooses_data))
+            place = replace(place, items=self.same_items.digest(chooses_data))
         saved = self._first_step, point.course.save_at
         if step.number % point.checkpoint_steps == 0 or step.number in saved:
             place = replace(place, randomness=snapshot.pack(tuple(self._randomness)))
@@ -451,7 +452,7 @@ class Loop:
         reports = dict(zip(decided.members, average.reports, strict=True))
         left_out = [replica for replica, report in reports.items() if report.place.is_left_out]
         places = {replica: each.place for replica, each in reports.items() if each.place.counts}
-        self._same_items.compare([p.items for p in places.values()], not point.numbers.unverified)
+        self.same_items.compare([p.items for p in places.values()], not point.numbers.unverified)
         course.asks_for_size |= division.was_asked_for()
         course.asks_for_batch = course.asks_for_batch or step.batch_was_asked_for
         if totals := {report.place.total for report in average.reports} - {0}:
