@@ -1,0 +1,20 @@
+# DDP forgets a head that only steps before a restart used
+
+**Found by** an independent model tester (clients-t9).
+
+**How it showed.** DDP within a replica had `find_unused_parameters=True`, and summed three steps under `no_sync`. After a full restart within that sum,
+its ranks ended with different models, and the job exited 0.
+
+**Cause.** The carried gradients come back, but not the reducer's record of which parameters were used since it last averaged.
+
+**What failed.** We gave two ranks loaded gradients of 0 and 1, which DDP should make 0.5.
+
+| Attempt | Result |
+|---|---|
+| Set the record through `_get_local_used_map` | 0. That is only the copy which DDP fills as it averages |
+| Run a backward pass of zeros into each carried gradient | 0.5. But if the script then clears those gradients, the reducer raises "gradient which is undefined" |
+
+The second would end any loop that skips an update and clears at its top, if a head is then unused. That is likelier than this bug, and nothing
+takes a mark back. Refusing `no_sync` under that flag would end the many loops that set it and use every parameter.
+
+**Test.** `test_ddp_averages_a_head_that_only_steps_before_the_checkpoint_used`, an expected failure.
