@@ -40,7 +40,7 @@ def test_a_second_faulty_host_that_only_waited(tmp_path):
     assert set(judged(tmp_path, logs({2: dies("KeyError: 1")}))[1]) == {HOSTS[1], BROKEN}
 
 
-@is_open("both ends' dumps show the transfer begun, and no more")
+@is_open("a dump does not count transfers by peer")
 def test_a_gpu_that_dies_in_a_send_is_told_from_the_other_end(tmp_path):
     Run(SHAPE, dead={4: call(SHAPE, 4, "pp")}).write(tmp_path)
     assert named(tmp_path) == ("attributed", {4})

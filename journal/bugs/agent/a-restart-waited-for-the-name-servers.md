@@ -15,4 +15,16 @@ which fails on 0.2.0.
 
 **Costs and limits.** PyTorch's store also looks up the name of each connection, in C++, with no switch. With servers that
 take queries and never answer, and a 10 s time-out, the job trained again, but a sound host was named on the way
-(`--silent`). That stays open: avoiding it takes a store of our own under unchanged scripts.
+(`--silent`).
+
+**What was tried since.** In four more runs of `--silent` no sound host was named, and we did not trace which change ended that. The wait stays.
+The resolver's time-out can be cut to one try of 1 s with `RES_OPTIONS`. These are single runs:
+
+| | From the kill until the job trains |
+|---|---|
+| The servers answer | 6.0 s |
+| They are silent | 21.1 s |
+| With that option for the store's process | 21.3 s |
+| For the ranks too | 10.5 s |
+
+Only the last helps, and it was not kept. It would hold for every look-up of the script's, so one lost packet could fail a download in a sound job.

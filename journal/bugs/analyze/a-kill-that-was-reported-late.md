@@ -12,4 +12,4 @@ moved earlier. With one of those inputs back, the host that faulted on a dead pe
 **Test.** `test_a_fault_on_a_peers_memory_convicts_nobody_beside_a_kill_that_is_reported_late`. The first assertion,
 that only the killed host is named, is an expected failure in `tests/analyze/test_open.py`, with the other five.
 
-**Still open.** In each of those five, a sound host and a faulty one leave the same files. No new fix was tried.
+**Still open.** In each of those five, a sound host and a faulty one leave the same files. [Naming only the killed host was tried](answers-that-the-files-cannot-settle.md).

@@ -16,7 +16,18 @@ We judge each twin to be the likelier incident, so none of these was kept. The o
 [a kernel log's zone](a-kernel-logs-zone-cannot-be-seen.md), [a second culprit](a-second-culprit-that-only-waited.md),
 [the ends of a send](dumps-cannot-tell-the-ends-of-a-send-apart.md) and [a late kill](a-kill-that-was-reported-late.md).
 
-For the agents' logs of an earlier, larger job with no steps, the twin is a replica that trained on in its old generation while another
-restarted, and then failed. Only steps tell those apart. That one was reasoned, and not tried.
+The agents' logs of an earlier, larger job [now bear a mark](a-rank-that-the-last-job-lacks.md).
+
+Four more were built later, and 489 tests of `analyze` were run on each.
+
+| Wrong answer | Its twin | What was tried | Result |
+|---|---|---|---|
+| A record in a row of JSON with no level is taken for data | A sample of data quotes an Xid | `content` is the message with or without a level | Its test passed. Three failed in which a sample then gets a sound host convicted |
+| A victim is listed beside a kill that is reported late | The error was the script's own, and a monitor killed a hung host later | Only the killed host is named | Its test passed. One failed, which forbids a conviction on those same files |
+| An odd NCCL version in a small group names nobody | Any other host is the odd one | All hosts that the files name are candidates | Its test passed, by listing hosts with nothing against them. Three failed |
+| A second culprit that only waited is left out | It is sound | Hosts that waited are candidates beside a culprit | Its test still failed, since it cannot be told which of them. 230 others failed |
+
+Two are shown by pairs in `tests/analyze/test_twins.py`. The files are the same byte for byte whichever host had the odd version, and whichever was
+silent in a shared file with no labels.
 
 **Test.** `tests/analyze/test_open.py`.

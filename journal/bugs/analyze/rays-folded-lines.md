@@ -14,3 +14,6 @@ may be among them.
 `tests/analyze/test_innocents.py`.
 
 **Costs and limits.** With folding on, a hang cannot be placed. `RAY_DEDUP_LOGS=0` turns it off.
+
+**No fix is possible.** We put the time-outs of five ranks of six through Ray 2.61.0's own `LogDeduplicator`, with each rank silent in turn. It keeps
+the first line and the last. The output was the same byte for byte whether rank 1, 2, 3 or 4 was the silent one.

@@ -18,5 +18,6 @@ told apart, ranks with no known host bring in the hosts with no known place.
 **What is left.** In the two, no line has a label, so the file is the same whichever host was silent. In seven of the eight the verdict has
 the right ranks, but the culprit vanished and no line of the last start that is kept ties it to them. The eighth leaves too many ranks unplaced to name any.
 Ray's folded lines do not say whose they were. `test_a_silent_culprit_in_a_shared_file` in `tests/analyze/test_open.py` stays an expected failure.
+Most of those after a restart [have since become candidates](a-culprit-that-left-no-line-in-the-last-start.md).
 
 **Test.** `test_a_silent_culprit_in_a_shared_file_or_after_a_restart` in `tests/analyze/test_candidates.py`.

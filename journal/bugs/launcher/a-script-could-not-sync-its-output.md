@@ -15,8 +15,10 @@ truncation. A seccomp filter would break setuid children, and skip real syncs of
 the rank's own pipe they wait until the waiter has copied it, and sync the log. Any other descriptor
 behaves as before.
 
-**Limit.** The system call itself still fails, for a program that is not Python or that skips `site`. The only
-other way to reach it is a preloaded library, which needs a compiled file for each platform, and misses static programs. That was not built. The verdict
-names the host on which the program failed, as for any error of a script's own.
+**Limit.** The system call itself still fails, for a program that is not Python or that skips `site`. We built
+a preloaded library that lets `fsync` and `fdatasync` succeed on a pipe, and ran four programs under `run`. Without it all four failed. With it,
+`sync /dev/stdout` and a dynamically linked C program passed. A static one still failed, as did one that makes the system call itself.
+It was not kept: it needs a compiled file for each platform in a package that has none, and would be loaded into every process of every job.
+Under torchrun the static program passes with its output in a file, and fails with it in a pipe.
 
 **Test.** `test_syncing_the_output_syncs_the_log` in `tests/run/test_output.py`.
