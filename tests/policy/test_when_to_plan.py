@@ -251,3 +251,27 @@ def test_a_time_out_is_not_taken_to_have_passed_while_the_job_is_unheard(
         duration_s=110,
     )
     assert (job.closings, len(job.plans)) == ([closed], closed == "confirmed")
+
+
+@pytest.mark.parametrize(
+    ("faults", "closings"),
+    [
+        ([fault("host_freeze", "h0", at_s=20, for_s=20)], ["resumed"]),
+        ([fault("switch_down", "h0", at_s=20, for_s=27)], ["resumed"]),
+        (
+            [fault("host_crash", "h0", at_s=20, for_s=20), fault("mgmt_partition", "h0", at_s=20, for_s=23)],
+            ["confirmed", "confirmed"],
+        ),
+    ],
+    ids=["it wakes", "TCP backs off", "its kernel is back first"],
+)  # fmt: skip
+def test_a_long_held_job_loses_no_step_when_its_host_returns(faults, closings):
+    job = play(
+        *faults,
+        job={"tp": 1, "pp": 1, "dp": 2, "min_replicas": 2, "spares": 0},
+        timing={"step_s": 1.0, "collective_timeout_s": 4.0, "resync_s": 1.0},
+        network={"backoff": True},
+        duration_s=80,
+    )
+    assert (set(job.answers), job.closings) == ({("attributed", "h0")}, closings)
+    assert all(plan.restore.step == 20 for plan in job.state.plans)

@@ -63,3 +63,35 @@ def test_status_does_not_say_training_two_steps_into_a_hang_in_the_first_round()
 @pytest.mark.usefixtures("probes_pass")
 def test_the_others_train_on_beside_one_path_that_drops_only_the_jobs_traffic():
     assert bad_adapter(("h0",), for_s=30).steps[-1].at_s > 20
+
+
+FLAT = THREE | {"elastic": False}
+LATE = {
+    "two coordinators restart together while the third is down": (
+        fault("nic_down", "h0", at_s=5.0),
+        fault("coord_crash", "c0", id="third", at_s=10.0),
+        fault("coord_crash", "c1", "c2", at_s=20.0, for_s=2),
+        {"job": THREE, "duration_s": 70},
+    ),
+    "a path dies as the job loads, and another fault makes it load again": (
+        fault("gpu_fatal", "h1", at_s=2.0),
+        fault("path_blackhole", "h0", "spare0", at_s=10.0),
+        fault("gpu_fatal", "h2", id="again", at_s=80.0),
+        {"job": FLAT, "timing": REAL | {"step_s": 2.0, "resync_s": 100.0}, "duration_s": 185},
+    ),
+    "a GPU dies with no record, and then its peer's port is down for a while": (
+        fault("gpu_fatal", "h2", at_s=2.8, report_delay_s=300),
+        fault("nic_down", "h3", at_s=10.0, for_s=43),
+        {"job": {"tp": 2, "pp": 1, "dp": 2, "ranks_per_host": 1}, "policy": {"sit_out": False}, "duration_s": 66},
+    ),
+    "storage stalls as an unchanged script starts": (
+        fault("common_cause", "all", mode="storage_stall", on="launch"),
+        {"job": FLAT, "duration_s": 70},
+    ),
+}  # fmt: skip
+
+
+@pytest.mark.parametrize("case", LATE)
+def test_a_fault_has_its_verdict_within_a_minute_though(case):
+    *faults, tables = LATE[case]
+    assert not list(late_verdicts(played(*faults, **{"timing": REAL | {"step_s": 1.0}} | tables)))

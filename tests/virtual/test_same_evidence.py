@@ -4,9 +4,13 @@ Each is the reason for an expected failure: an answer that is exact for one is w
 """
 
 import pytest
+from msgspec.structs import replace
 
+from firstfault.agent.core.contract import NoInventory
 from firstfault.agent.core.traffic import Traffic
+from firstfault.sim.physical.adapters import Adapters
 from firstfault.sim.physical.physics import Physics
+from firstfault.sim.rank.core import Rank
 from firstfault.sim.virtual.run import play
 from tests.virtual.scenes import fault, scene
 from tests.virtual.test_indistinct import probes_pass  # noqa: F401
@@ -17,9 +21,9 @@ FLAT = {"tp": 1, "pp": 1}
 STEPS = REAL | {"step_s": 5.0}
 
 
-def seen_by_agents(scenario):
+def seen_by_agents(scenario, over=None):
     """As the run ends. Each rank has been still since before the two runs began to differ."""
-    world, seen = play(scenario), {}
+    world, seen = play(scenario, over=over), {}
     for name, host in world.hosts.items():
         if host.agent and host.backlog is None:  # a frozen one says nothing
             shot = host.agent.core._reporter.snapshot(host.now())
@@ -29,9 +33,14 @@ def seen_by_agents(scenario):
             ]  # fmt: skip
             silent = {(p.host, p.kernel_answers) for p in shot.probes if p.result == "silent"}
             outage = shot.outage and (shot.outage.kind, round(shot.outage.lasted_s))
-            seen[name] = ranks, silent, outage
+            seen[name] = ranks, silent, outage, [(p.used, round(p.down_s)) for p in shot.ports]
     assert any(ranks for ranks, *_ in seen.values())
     return seen
+
+
+def after(for_s):
+    """Ends a run whose job never takes a step, from which `duration_s` would count."""
+    return lambda w: any(w.scheduler.now_s > hit.at_s + for_s for hit in w.injector.fired.values())
 
 
 def hang(host, at_s, **keys):
@@ -92,6 +101,10 @@ PAIRS = {
         [], [hang("h1", 2.1)], [fault("straggler", "h1", at_s=1.99, factor=10)],
         {"job": FLAT | {"dp": 3, "elastic": False}, "timing": REAL | {"step_s": 2.0, "pass_s": 2.0, "told_step_s": 20.0}, "duration_s": 12},
     ),
+    "a GPU dies before its peer's port does, or that peer's link was failing already": (
+        [fault("nic_down", "h3", at_s=10.0, for_s=44.5)], [dead_gpu("h2", 2.55)], [fault("path_blackhole", "h3", "h2", one_way=True, at_s=2.55, for_s=7)],
+        {"job": {"tp": 2, "pp": 1, "dp": 2, "ranks_per_host": 1, "elastic": False}, "timing": REAL | {"step_s": 1.0}, "network": {"backoff": True}, "duration_s": 64},
+    ),
     "a host's mount is stuck, or a server that only it reads from": (
         [], [fault("storage_wait", "h1", at_s=9.99)], [fault("common_cause", "h1", mode="storage_stall", at_s=9.9)],
         {"job": FLAT | {"dp": 3, "elastic": False}, "timing": STEPS, "duration_s": 71},
@@ -116,8 +129,8 @@ SUSPENDED = {
 }  # fmt: skip
 
 
-def look_alike(shared, one, other, tables):
-    ours, theirs = (seen_by_agents(scene(*shared, *own, **tables)) for own in (one, other))
+def look_alike(shared, one, other, tables, over=None):
+    ours, theirs = (seen_by_agents(scene(*shared, *own, **tables), over) for own in (one, other))
     assert ours == theirs
 
 
@@ -141,3 +154,47 @@ def test_nor_between_a_flow_that_is_dropped_uncounted_and_a_dead_receiver(monkey
     look_alike(
         [], [dropped], [dead_gpu("h1", 5.1)], {"job": job, "timing": STEPS, "duration_s": 66}
     )
+
+
+def test_nor_between_a_hang_as_a_long_first_pass_begins_and_a_slow_pass():
+    hung = fault("gpu_hang", "h0", on="launch")
+    slow = fault("straggler", "h0", on="launch", factor=2.5)
+    job, timing = FLAT | {"dp": 3, "elastic": False}, REAL | {"step_s": 30.0, "pass_s": 30.0}
+    look_alike([], [hung], [slow], {"job": job, "timing": timing}, after(60))
+
+
+def test_nor_between_a_hang_behind_a_storage_stall_and_a_wait_that_is_not_shown(monkeypatch):
+    progress = Rank.progress
+
+    def unshown(rank):
+        at = progress(rank)
+        return (
+            replace(at, blocked_on="unknown", blocked_name="") if rank._process.host == "h1" else at
+        )
+
+    stall = fault("common_cause", "all", mode="storage_stall", at_s=2.4)
+    tables = {"job": FLAT | {"dp": 3}, "timing": STEPS, "duration_s": 73}
+    hung = seen_by_agents(scene(stall, hang("h1", 12), **tables))
+    monkeypatch.setattr(Rank, "progress", unshown)
+    assert hung == seen_by_agents(scene(stall, **tables))
+
+
+def test_nor_between_a_dead_port_with_no_counters_and_an_unused_one_beside_a_cut(monkeypatch):
+    monkeypatch.setattr(Adapters, "counters", NoInventory.counters)
+    unused = fault("benign_error", "spare0", code="unused_port_down", at_s=10)
+    cut = fault("path_blackhole", "h0", "spare0", at_s=10)
+    job, timing = FLAT | {"dp": 2, "spares": 1, "elastic": False}, STEPS | {"resync_s": 120.0}
+    tables = {"job": job, "timing": timing, "duration_s": 71}
+    look_alike(
+        [fault("host_crash", "h1")], [fault("nic_down", "spare0", at_s=10)], [unused, cut], tables
+    )
+
+
+def test_nor_between_two_wrong_members_and_one_but_for_the_names_of_a_new_operation():
+    tables = {"job": FLAT | {"dp": 3, "elastic": False}, "policy": {"observe_only": True}}
+    two = (fault("collective_mismatch", host, id=host, on="launch") for host in ("h0", "h1"))
+    one = fault("collective_mismatch", "h2", on="launch")
+    ours, theirs = (str(seen_by_agents(scene(*own, **tables), after(5))) for own in (two, [one]))
+    assert ours != theirs
+    swapped = "allgather".join(x.replace("allgather", "allreduce") for x in ours.split("allreduce"))
+    assert swapped == theirs

@@ -3,14 +3,22 @@
 from collections.abc import Sequence
 
 from firstfault.attribution.bundle import Ruled
+from firstfault.attribution.case import Case
 from firstfault.attribution.facts import TRAINING, Facts
 from firstfault.attribution.results import Draft
-from firstfault.attribution.verdict import Finding
+from firstfault.attribution.verdict import FIRST_CLAIMING_RULES, Finding
 
 
 def answers(facts: Facts, circle: int) -> bool:
     """Whether an open verdict is about this circle's stall."""
     return any(_concerns(facts, each, {circle}) for each in facts.bundle.ruled)
+
+
+def still_holds(case: Case) -> bool:
+    """Whether the replicas that train are still held up by a host that an open verdict names."""
+    facts = case.facts
+    shown = {*facts.faulted, *(host for draft in case.drafts for host in draft.hosts)}
+    return any(TRAINING in facts.circles(shown.intersection(x.hosts)) for x in facts.ruled)
 
 
 def unnamed(facts: Facts) -> set[int]:
@@ -33,8 +41,19 @@ def is_repeated(facts: Facts, draft: Draft) -> bool:
         named = {host for ruled in facts.bundle.ruled for host in ruled.hosts}
         if named.issuperset(facts.hosts(draft.ranks)):
             return True
+    if draft.rule == "unseen_root" and _adds_only_waiters(facts, draft):
+        return True
     standing = [each for each in facts.bundle.ruled if _stands_for(facts, each, draft)]
     return bool(standing) and set(draft.hosts) <= {host for each in standing for host in each.hosts}
+
+
+def _adds_only_waiters(facts: Facts, draft: Draft) -> bool:
+    """A host that was shown to be away looks merely unseen as it comes back, kernel first."""
+    away = (each for each in facts.ruled if each.away and each.outcome == "attributed")
+    unseen = facts.silences.keys() & draft.hosts
+    is_named = unseen <= {host for each in away for host in each.hosts}
+    is_current = facts.bundle.rules_version > FIRST_CLAIMING_RULES
+    return draft.outcome == "ambiguous" and is_named and is_current
 
 
 def _stands_for(facts: Facts, ruled: Ruled, draft: Draft) -> bool:

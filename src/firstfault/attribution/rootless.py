@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 
+from firstfault.attribution.bundle import rules_out_a_cut
 from firstfault.attribution.case import MAX_AMBIGUOUS_HOSTS, Case, name_hosts
 from firstfault.attribution.facts import TRAINING
 from firstfault.attribution.results import NOBODY, Draft, Lead, Need, Results
@@ -45,6 +46,8 @@ def no_root(case: Case) -> Results:
     answered = case.reach.recovering or any(ruled.hosts for ruled in facts.bundle.ruled)
     if stalled_s < (patience_s if answered else min(patience_s, MAX_WAIT_S)):
         return
+    if _may_back_off(case):
+        return
     # Hosts that fall silent together wait a moment past the limit, to share one verdict.
     timed = (x.lasted_s - 3 * timing.settle_s * bool(x.hosts) for x in case.leads if x.lasted_s)
     if stalled_s < 2 * MAX_WAIT_S and not all(map(facts.past_limit, timed)):
@@ -72,6 +75,15 @@ def _awaits_a_repair(case: Case) -> bool:
     broken = (each for each in facts.ruled if each.trouble == "broken" and not each.may_resume)
     is_awaited = any(TRAINING in facts.circles(each.hosts) for each in broken)
     return is_awaited and facts.bundle.rules_version > FIRST_CLAIMING_RULES
+
+
+def _may_back_off(case: Case) -> bool:
+    """A host that was named is back since the stall's count began, and TCP may yet try again."""
+    facts = case.facts
+    was_away = any(each.away and TRAINING in facts.circles(each.hosts) for each in facts.ruled)
+    is_current = facts.bundle.rules_version > FIRST_CLAIMING_RULES
+    is_over = rules_out_a_cut(facts.bundle.stalled_s, case.graph.longest_wait_s)
+    return was_away and is_current and facts.job.elastic and not is_over
 
 
 def overdue(case: Case, circles: set[int]) -> Iterator[Draft]:

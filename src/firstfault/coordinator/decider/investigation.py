@@ -9,6 +9,7 @@ from math import inf
 
 from msgspec.structs import replace
 
+from firstfault.attribution import earlier
 from firstfault.attribution.bundle import Bundle, Silence
 from firstfault.attribution.case import Case
 from firstfault.attribution.rules import examine
@@ -64,6 +65,7 @@ class Investigation:
         self.case: Case | None = None  # None while all is quiet, and from a record to the next look
         self.suspected: set[str] = set()  # the hosts at which waiting ended, at the last look
         self._suspected_at_s = -inf  # the latest look at which there were any
+        self._explained_at_s = -inf  # and at which the root of a held verdict was still shown
 
     def look(self, unheard_s: dict[str, float], now: Now) -> list[Send]:
         """Examines the evidence, and returns the questions that it raises."""
@@ -74,6 +76,7 @@ class Investigation:
         case = self.case = self._examine(unheard_s, gone, now)
         self.suspected = {host for lead in case.leads for host in lead.hosts} if case else set()
         self._suspected_at_s = now_s if self.suspected else self._suspected_at_s
+        self._explained_at_s = now_s if case and earlier.still_holds(case) else self._explained_at_s
         self._troubled = [hosts for hosts, _ in case.open_ends()] if case else []
         self._clocks.look(case, partial(self._roster.all_moved_at_s, now_s=now_s), now_s)
         unseen = self._unseen(case, unheard_s, now_s)
@@ -170,7 +173,9 @@ class Investigation:
         # A check has a time-out of its own, and new ranks would only wait for it again.
         stuck = stuck and not being_checked(state, roster, now_s)
         stalled_s = self._patience.age_s(
-            (state.view.regroup, roster.motion.moving_at_s) if stuck else None,
+            (state.view.regroup, roster.motion.moving_at_s, self._explained_at_s)
+            if stuck
+            else None,
             (len(unheard_s), now_s if open_evidence.lagging_since_s else 0.0),
             now_s,
         )
@@ -180,8 +185,8 @@ class Investigation:
             return None
         events = open_evidence.events(now_s)
         reasons = state.standings.reasons
-        earlier = (r.aside for event in events if event.fault for r in reasons.get(event.host, ()))
-        unproved = (why.incident for why in earlier if why and why.standing in _UNPROVED)
+        asides = (r.aside for event in events if event.fault for r in reasons.get(event.host, ()))
+        unproved = (why.incident for why in asides if why and why.standing in _UNPROVED)
         loud = nlargest(2, ((beat.errors, host) for host, beat in roster.beats.items()))
         (errors, loudest), (runner_up, _) = [*loud, (0, ""), (0, "")][:2]
         bundle = Bundle(

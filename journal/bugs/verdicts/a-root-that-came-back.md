@@ -1,0 +1,24 @@
+# A long-held job was rolled back as its silent host came back
+
+**Found by.** An independent model tester (core-t10).
+
+**How it showed.** A host was cut off or lost power, and the job was held for over three time-outs for want of it. As it came back,
+one verdict suspected a sound host too, and another named nobody. That one's full restart asked no replica to save, and struck the sound host.
+
+**Causes.** There were three.
+
+- The patience for a stall with no root had run on while the named host explained the stall. So the first look without a root used it up.
+- A returning host's kernel answers before its agent. That looked like a stalled agent, whose only waiter may have a dead GPU.
+- With those two mended, the cut still ended in a rollback 37 s after the return. TCP had backed off for longer than three time-outs of 12 s.
+
+**Fix.** The patience starts when a held verdict's root was last shown. An ambiguous `unseen_root` adds nothing to a verdict that has
+named its unseen hosts as away. After such a verdict, an elastic job is not given up while TCP may still be backing off. Bundles of
+rules 7 are judged as before.
+
+**Wrong guess.** [The fix for a release](a-released-host-left-no-root.md) had treated one way in which a root leaves the evidence. It
+stays, since a job can be held for long after a release.
+
+**Test.** `test_a_long_held_job_loses_no_step_when_its_host_returns`, and `core/long_hold.py cut` and `power`.
+
+**Cost.** If the job stays stuck with no root after its named host has returned, its restart comes three time-outs after that return, or up to
+120 s if that is longer. Before, a long hold had used that wait up.
