@@ -75,6 +75,8 @@ def counts(notes: list[Note]) -> collections.Counter[str]:
     total.update(f"failures: {note['what']}" for note in record.of("failure"))
     total.update(f"plans: {e.plan['scope']}, {e.plan['trigger']}" for e in record.planned)
     total.update(f"verdicts: {entry.record['verdict']['outcome']}" for entry in record.rulings)
+    findings = (f for entry in record.rulings for f in entry.record["verdict"]["findings"])
+    total["roots that no stand-in spoke for"] = sum(f["rule"] == "unseen_root" for f in findings)
     closings = [closing for entry in record.entries for closing in entry.closings]
     total.update(f"closings: {closing['how']}" for closing in closings)
     total.update(f"set aside: {a['standing']}" for c in closings for a in c["aside"].values())

@@ -13,7 +13,7 @@ from audit.layout import replicas_at
 BREAKER_HOSTS, BREAKER_S = 4, 3600
 RESUMED_S = 10.0  # for the product to see that a root moves again, outages included
 NEWS_S = 1.0  # for a step to reach a coordinator: two heartbeats
-STAND_IN_S = 4.0  # for which a host must have said nothing, before it is judged from outside
+UNSEEN_S = 3.0  # a host is judged from outside 4 s after its last heartbeat, which may be 1 s old
 STILL_S = 3.0  # Some fifteen steps. Their times are only known to about a second.
 
 
@@ -122,7 +122,7 @@ def _was_unseen(record: Record, ruling: Entry, host: str) -> bool:
     backs_s = [n["at_s"] for n in record.of("agent back") if n["host"] == host]
     back_s = max((at_s for at_s in backs_s if at_s < heard_s), default=-inf)
     kills = (n for n in record.of("failure") if (n["what"], n["target"]) == ("agent killed", host))
-    return any(back_s < kill["at_s"] <= ruling.at_s - STAND_IN_S + NEWS_S for kill in kills)
+    return any(back_s < kill["at_s"] <= ruling.at_s - UNSEEN_S for kill in kills)
 
 
 def breaker(record: Record) -> Iterator[str]:

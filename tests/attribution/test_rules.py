@@ -576,6 +576,8 @@ def test_but_none_while_it_is_held_for_a_broken_host_that_has_been_released(scen
     held = bundles.Ruled(
         "fatal_record", "attributed", ("h2",), False, False, 1, False, False, "broken"
     )
+    assert scene.verdict(stalled_s=600.0, ruled=(held,)).outcome == "unattributed"  # its rank lives
+    scene.report(2, state="crashed")
     assert scene.verdict(stalled_s=600.0, ruled=(held,)) is None
     assert scene.verdict(stalled_s=600.0, ruled=(held,), rules_version=7).outcome == "unattributed"
 

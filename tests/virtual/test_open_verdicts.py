@@ -84,10 +84,6 @@ LATE = {
         fault("nic_down", "h3", at_s=10.0, for_s=43),
         {"job": {"tp": 2, "pp": 1, "dp": 2, "ranks_per_host": 1}, "policy": {"sit_out": False}, "duration_s": 66},
     ),
-    "storage stalls as an unchanged script starts": (
-        fault("common_cause", "all", mode="storage_stall", on="launch"),
-        {"job": FLAT, "duration_s": 70},
-    ),
 }  # fmt: skip
 
 

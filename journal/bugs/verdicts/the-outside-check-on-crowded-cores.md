@@ -17,6 +17,7 @@ Python process, and on these cores an agent took 6 to 8 s to start.
 
 **The check now** accepts a suspect only if the finding is `unseen_root`, it had itself killed that agent at least 3 s before, and
 no agent had been back for a second. Such a host must not be quarantined for its first origin. Every other kill is judged as before.
+A second model reader accepted both changes, and noted that a stand-in which never starts would pass too. So the summary counts such roots.
 
 ## A plan that seemed early (`defaults`)
 

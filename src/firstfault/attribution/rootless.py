@@ -70,10 +70,11 @@ def no_root(case: Case) -> Results:
 
 
 def _awaits_a_repair(case: Case) -> bool:
-    """A release voids a host's fatal record, but its ranks are lost until its verdict's plan."""
+    """A release voids a host's fatal record, but a rank that died of it still awaits its plan."""
     facts = case.facts
     broken = (each for each in facts.ruled if each.trouble == "broken" and not each.may_resume)
-    is_awaited = any(TRAINING in facts.circles(each.hosts) for each in broken)
+    theirs = (at for each in broken for host in each.hosts for at in facts.positions_on(host))
+    is_awaited = any(at.state == "crashed" and facts.circle(at.rank) == TRAINING for at in theirs)
     return is_awaited and facts.bundle.rules_version > FIRST_CLAIMING_RULES
 
 
