@@ -23,7 +23,6 @@ def scenario(s, control):
     s.need(until(lambda: s.journal("step")[-1]["n"] >= 50, 90, 1), "too few steps")
     if paused:
         s.cli("pause")
-    t = now()
     if kind == "power":
         s.power_off("h0")
     elif kind == "freeze":
