@@ -6,6 +6,7 @@ import signal
 import socket
 import sys
 import time
+from contextlib import closing
 from datetime import datetime
 
 import psutil
@@ -14,7 +15,7 @@ import uvloop
 
 from firstfault.agent.shell import follow as follow_module
 from firstfault.agent.shell import host as host_module
-from firstfault.agent.shell.follow import START, KernelFollower, backlog
+from firstfault.agent.shell.follow import START, FileFollower, KernelFollower, backlog
 from firstfault.job.view import View
 from tests.agent.driver import PORT_DOWN, XID_79, orders
 from tests.agent.test_host import cluster_in
@@ -238,6 +239,24 @@ def test_a_logs_last_line_shows_its_zone(tmp_path, monkeypatch, east_h, before_s
     monkeypatch.setattr(psutil, "boot_time", lambda: booted_s)
     log.write_text(dated(booted_s - before_s, XID_79) + dated(time.time(), "all is well"))
     assert len(uvloop.run(scenario())) == (before_s < 0)
+
+
+@pytest.mark.parametrize("why_not", ["it names its zone", "it was rotated since"])
+def test_a_late_change_of_a_log_shows_no_zone(tmp_path, monkeypatch, why_not):
+    async def scenario():
+        with closing(FileFollower(log, print, None)) as earlier:
+            cursor = earlier.cursor
+        logged = datetime.fromtimestamp(time.time() - 3 * 3600)
+        with log.open("a") as file:
+            file.write(f"{logged.astimezone() if 'zone' in why_not else logged} {XID_79}\n")
+        if "rotated" in why_not:
+            shutil.copy(log, f"{log}.1")
+            log.write_text("")
+        return backlog(log, cursor, lambda line: "Xid" in line, lambda: None)[0]
+
+    monkeypatch.setattr(psutil, "boot_time", lambda: time.time() - 60)
+    (log := tmp_path / "monitor.log").write_text("started\n")
+    assert uvloop.run(scenario()) == []
 
 
 @pytest.mark.parametrize(

@@ -175,7 +175,7 @@ def test_another_hosts_rotated_log_in_a_subfolder_is_not_read(tmp_path):
     assert read_around(log, change) == (log.lines, 1)
 
 
-@pytest.mark.parametrize("suffix", ["0", "-2"])
+@pytest.mark.parametrize("suffix", ["0", "-2", "2-20270109", "-2-20270109"])
 @pytest.mark.parametrize("start", [START, None], ids=["rotated", "empty at first"])
 def test_a_log_whose_name_only_begins_alike_is_not_read(tmp_path, suffix, start):
     """As gpu10's is to gpu1's."""

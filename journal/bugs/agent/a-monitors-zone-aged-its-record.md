@@ -11,6 +11,9 @@ This also keeps a zone to the east from making an old record look new.
 
 **What else was weighed.** Allowing a day for zones, as posts do, would quarantine every host that was repaired within a day.
 
-**Limit.** A log whose last line has no date is still read in the agent's zone.
+**A wrong first try** also did so for a line that names its zone, and with the time at which a rotation had emptied the file. An independent model tester
+(tools-u2) got a repaired host quarantined that way: `test_a_late_change_of_a_log_shows_no_zone`.
+
+**Limit.** A log that is empty, or whose last line has no date, is still read in the agent's zone.
 
 **Test.** `test_a_logs_last_line_shows_its_zone`, seen to fail both ways without the fix, and core-t6.

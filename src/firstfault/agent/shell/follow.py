@@ -422,7 +422,10 @@ def backlog(
             boots[-1][line] = None
     latest = boots.pop() if len(boots) > 1 else {}
     booted_s = psutil.boot_time()
-    boot = _dated_as(lines[-1] if lines else "", log.cursor.modified_ns, booted_s)
+    last = ""  # unless it is in the log itself, since a rotation gives both files a later time
+    with suppress(OSError):
+        last = lines[-1] if lines and log.cursor.offset and path.stat().st_size else ""
+    boot = _dated_as(last, log.cursor.modified_ns, booted_s)
     earlier = (x for each in boots for x in each if not _left_time_for_a_repair(x, boot, booted_s))
     return [*earlier, *latest], log.cursor
 
@@ -431,7 +434,7 @@ def _dated_as(last: str, modified_ns: int | None, at_s: float) -> Stamp | None:
     """As this log would date that time. Its last line and its time of change show its zone."""
     written_s = (modified_ns or 0) / 1e9
     stamp, written = stamps.wall(last), _stamp(written_s)
-    if stamp and written and _is_a_zones(stamp.since(written)):
+    if stamp and written and not stamps.names_a_zone(last) and _is_a_zones(stamp.since(written)):
         return Stamp(stamp.second + at_s - written_s, stamp.zone_s)
     return _stamp(at_s)
 

@@ -22,7 +22,8 @@ from msgspec import Struct
 
 TAIL_BYTES = 512  # before a place, by which it is known
 _FIRST_DATE = 100_000  # as YYMMDD
-_COUNT_OR_DATE = r"\.[0-9]+|(?:[-.]?[0-9]){6,}"  # gpu10 and gpu1-2 are other hosts' logs than gpu1
+# What follows a log's name. Not so gpu10, gpu1-2 or gpu12-20270109, which are not gpu1's files.
+_COUNT_OR_DATE = r"\.\d+|[-.](?:\d{4}(?:[-.]?\d){2,}|\d\d[-.]\d\d[-.]\d{2,4})|(?<!\d)\d{8,}"
 
 
 @contextmanager
