@@ -96,6 +96,15 @@ def test_a_restart_that_moves_ranks_makes_no_array_of_one_jobs_nodes(tmp_path, n
     assert (report.skipped, report.verdict.ranks) == ([], (1,))
 
 
+def test_an_arrays_tasks_that_ran_side_by_side_are_runs_of_their_own(tmp_path):
+    began = steps(hour=8) + steps(600)
+    files = {
+        "slurm-500_1.out": began + raised(ECC, 0) + reset(1),
+        "slurm-500_2.out": began + reset(0) + raised("KeyError: 1", 1),
+    }
+    assert analyze(saved(tmp_path, files)).verdict.ranks == (1,)
+
+
 def test_a_host_that_raised_is_a_candidate_though_no_line_settles_its_ranks(tmp_path):
     job = with_addition("a_restart_moves_ranks_and_appends", an_earlier_launch, 6)
     verdict = analyze(job.write(tmp_path)).verdict

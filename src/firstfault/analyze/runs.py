@@ -128,9 +128,15 @@ def _are_runs(tasks: list[Log]) -> bool:
     if most < 2 or 3 * most <= 2 * len(set().union(*homes.values())):
         return False
     last = max(tasks, key=lambda log: int(log.named["of_array"]))
-    return not any(
-        _overlap(log, last) for log in tasks if log.named["of_array"] != last.named["of_array"]
-    )
+    others = (log for log in tasks if log.named["of_array"] != last.named["of_array"])
+    beside = (log for log in others if _overlap(log, last))  # as a sweep's tasks are too
+    return not (_is_a_restarted_nodes(last) and any(map(_is_a_restarted_nodes, beside)))
+
+
+def _is_a_restarted_nodes(log: Log) -> bool:
+    hosts = {note.who.host for note in log.notes} - {""}
+    went_on = any(note.steps_after for note in log.notes if note.reading.role != "benign")
+    return len(hosts) < 2 and went_on
 
 
 def _overlap(one: Log, other: Log) -> bool:
