@@ -593,3 +593,11 @@ def test_a_scripted_module_can_be_tracked_and_copied():
     source.mark(by_content=True)
     target.load(source.snapshot(Course()))
     assert target.digest() == source.digest() and len(target.buffers()) == 3
+
+
+def test_buffers_may_differ_between_twins_also_under_another_object_that_holds_them():
+    norm = torch.nn.BatchNorm1d(2)
+    state = State([norm, Counts(model=norm.state_dict())], [])
+    before = digests.of_tree(state.without_buffers())
+    norm(torch.rand(3, 2))
+    assert digests.of_tree(state.without_buffers()) == before

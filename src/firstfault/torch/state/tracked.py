@@ -311,19 +311,14 @@ class State:
             yield
 
     def without_buffers(self) -> dict[str, Any]:
-        """The tree, less what differs between twins until their gradients are averaged."""
+        """The tree by paths, less what differs between twins until gradients are averaged."""
         tree, buffers = self.tree(), set(map(skeleton.identity, self.buffers()))
 
         def is_buffer(value: object) -> bool:
             part = skeleton.local(value)
             return skeleton.is_dense(part) and skeleton.identity(part) in buffers
 
-        for name, each in zip(self._names, self.objects, strict=True):
-            if isinstance(each, torch.nn.Module):
-                tree[name] = {
-                    key: value for key, value in tree[name].items() if not is_buffer(value)
-                }
-        return tree
+        return {path: leaf for path, leaf in skeleton.leaves(tree) if not is_buffer(leaf)}
 
     # For a twin.
 
