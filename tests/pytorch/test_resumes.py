@@ -260,3 +260,33 @@ def test_a_rehearsal_leaves_the_scripts_own_files_as_they_were(job, tmp_path):
     assert job(text, flags=["--rehearse"]).told("the job has finished")
     assert [(tmp_path / name).read_bytes() for name in names] == [b"real"] * 5
     assert not (tmp_path / "old").exists()
+
+
+def test_a_phase_that_opens_again_does_not_unfreeze_one_more_layer(job):
+    script = """
+        layers = torch.nn.Sequential(*(torch.nn.Linear(2, 2) for _ in range(3)))
+        job.track(layers.requires_grad_(False), torch.optim.SGD(layers.parameters(), 0.01))
+        for phase in job.phases(range(int(sys.argv[1]))):
+            [each for each in layers if not each.weight.requires_grad][-1].requires_grad_()
+            for step in job.steps(phase + 1):
+                with step:
+                    layers(torch.ones(2)).sum().backward()
+        note(flags=[each.weight.requires_grad for each in layers])
+    """
+    job(script, 1, hosts=1)
+    assert job(script, 2, hosts=1).notes[0]["flags"] == [False, True, True]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the checkpoint's form")
+def test_a_phase_that_opens_by_making_a_pruning_final_can_be_resumed(job):
+    script = """
+        from torch.nn.utils import prune
+        job.track(model, optimizer)
+        for phase in job.phases(range(2)):
+            prune.remove(model, "weight") if phase else prune.identity(model, "weight")
+            for step in job.steps(int(sys.argv[1]) if phase else 1):
+                with step:
+                    model(torch.ones(2)).sum().backward()
+    """
+    job(script, 2, hosts=1)
+    assert job(script, 3, hosts=1, flags=["--max-restarts=0"]).status == 0

@@ -44,6 +44,8 @@ class Setup:
         self._loaded_rates: list[object] = []  # of the optimizers' groups, as `track` returned
         self._opening: dict[str, Any] = {}  # what earlier phases had changed as this one opened
         self._loaded_opening: dict[str, Any] = {}
+        self._opens_again = False  # the job's phase is about to
+        self._as_loaded: dict[torch.Tensor, bool] = {}  # the flags there, if any had changed
 
     def note_loaded_rates(self) -> None:
         rates = (group.get("lr") for each in self._optimizers for group in _groups(each))
@@ -56,6 +58,7 @@ class Setup:
             self._first, self._first_groups = whole["requires_grad"], whole["groups"]
 
     def note_opening(self) -> None:
+        self._as_loaded, self._opens_again = self._as_loaded if self._opens_again else {}, False
         flags = self._flags().items() - (self._first or {}).items()
         self._opening = {
             "flags": dict(flags),
@@ -72,6 +75,8 @@ class Setup:
         opening, parameters = self._loaded_opening, self._parameters()
         if opening.get("first") != self._first_groups:
             return
+        self._opens_again = True
+        self._as_loaded = {each: each.requires_grad for each in parameters if self._loaded_flags}
         flags = opening["flags"] | self._loaded_flags
         self.restore(
             {"requires_grad": {at: flags[at] for at in opening["flags"]}, "groups": []}, False
@@ -84,6 +89,12 @@ class Setup:
                 if places and max(places) < len(parameters)
             ]
             _lend_groups(optimizer, known)
+
+    def undo_opening(self) -> None:
+        """Its lines have run on the checkpoint's flags, and may have chosen other parameters."""
+        before, self._as_loaded = self._as_loaded, {}
+        for parameter, flag in before.items():
+            parameter.requires_grad_(flag)
 
     def note_flags(self, parameters: Sequence[torch.Tensor]) -> None:
         """Wherever the script may have changed them. A new process may run only some such lines."""

@@ -439,6 +439,7 @@ class State:
         self.inventory.load(unsaved, unsaved, tree.pop(_GROWING, ()))
         self.setup.note_loaded(setup)
         if is_final:
+            self.setup.undo_opening()
             self.setup.restore(setup, may_shrink=False)
         self._load_tree(tree, is_at_top=True)
         if not is_final:
