@@ -29,6 +29,17 @@ def test_nor_does_one_that_waits_for_its_suspects_tests():
     assert "The restart waits for the tests of h1, or for a spare." in found.notes
 
 
+def test_unless_another_host_is_broken_too():
+    site = PoolSite.training(spares=0, elastic=False)
+    site.slow.add("h1")
+    site.post("h1", kind="nvlink_error", by_agent=True)
+    site.wait(6)
+    site.break_gpu("h4")
+    found = status_of(site)
+    assert "has no plan" in " ".join(found.attention)
+    assert "waits for the tests" not in " ".join(found.notes)
+
+
 def test_one_that_lacks_a_host_does():
     site = Site.training(spares=0, elastic=False)
     site.break_gpu("h1")

@@ -12,6 +12,9 @@ It now also waits for a writer, a save or an exit.
 The alarm waits for a suspect's first tests, and a note names them. Later tries do not put it off, since they have no end.
 A plan's line gives its escalation in words, except in `history`'s rows that have just given the reason.
 
+**A wrong first try** held the alarm back during any suspect's tests. An independent model tester (tools-u4) showed that it then said nothing of a second,
+broken host, though no pass could restart the job. Now every place that lacks a sound host must be a suspect's.
+
 **Cost.** With no spare, the `no_plan` webhook comes only after those tests. `FirstfaultJobStalled` still pages after 15 minutes.
 
-**Test.** `tests/operator/test_attention.py`. Three of its five were seen to fail without the fix, and two hold the calls that must stay.
+**Test.** `tests/operator/test_attention.py`. Four of its six were seen to fail without the fix, and two hold the calls that must stay.

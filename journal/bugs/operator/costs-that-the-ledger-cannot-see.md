@@ -22,7 +22,10 @@ A first form charged a host twice once it was named. The second took that back. 
 It is 11% to 70% too low, and still fails the test, which allows 25%. A stamp comes only with some other record, and a slowdown shows only once it is beyond doubt.
 It also lists a disturbance for each record. Doing better takes records of its own, so it was not kept.
 
-**The other two limits** were not tried. A script with no hints tells no step, so nothing shows how much it redoes. A coordinator that is cut off for
-a whole evaluation sees a gap with no steps, as it would after an outage.
+**A coordinator that is cut off for a whole evaluation** sees a gap with no steps, and charges it as an outage. We had it count a silence only while a majority
+said the same. In a decider with two peers and a gap of 30 s, the false charge went, and so did that of a real outage. A coordinator that hears no host
+names none to its peers, since it may be the one that is cut off, so no majority ever says it. That was not kept.
+
+**A script with no hints** tells no step, so nothing shows how much it redoes. Nothing was tried for that.
 
 **Test.** `test_a_slow_host_with_no_verdict_is_charged_for_the_time_that_it_costs`, expected to fail.

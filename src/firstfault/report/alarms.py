@@ -63,13 +63,19 @@ def awaited_tests(state: JobState, live: Live) -> dict[str, Wanted]:
     }
 
 
+def needs_only_tests(state: JobState, live: Live) -> bool:
+    """Whether no other place lacks a host. Tests that show nothing are repeated without end."""
+    first = {host for host, wanted in awaited_tests(state, live).items() if not wanted.tries}
+    named = (host for incident in state.held() for host in incident.verdict.hosts)
+    lacking = state.places.keys() & {*named, *state.aside, *live.unheard_s}
+    return bool(first) and lacking <= first
+
+
 def seen(state: JobState, live: Live) -> Iterator[Alarm]:
     """Those that follow from what one coordinator hears."""
     if not state.running:
         return
-    # Tests that have shown nothing are tried again without end, so only the first put this off.
-    may_mend = any(not wanted.tries for wanted in awaited_tests(state, live).values())
-    if live.blocked and (held := state.held()) and not may_mend:
+    if live.blocked and (held := state.held()) and not needs_only_tests(state, live):
         yield Alarm("no_plan", f"Incident {held[-1].number} has no plan: {live.blocked}.")
     if live.checkpoint_trouble:
         yield Alarm("checkpoints", f"Checkpoints are failing: {live.checkpoint_trouble}.")

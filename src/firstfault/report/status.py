@@ -329,7 +329,8 @@ def _notes(
         and not (state.paused or live.blocked)
     ):
         found.append(f"{live.waiting_for[0].upper()}{live.waiting_for[1:].rstrip('.')}.")
-    if live and live.blocked and (tested := alarms.awaited_tests(state, live)):
+    if live and live.blocked and alarms.needs_only_tests(state, live):
+        tested = alarms.awaited_tests(state, live)
         found.append(
             f"The restart waits for the tests of {hostlist.brief(tested)}, or for a spare."
         )
