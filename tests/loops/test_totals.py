@@ -1,12 +1,16 @@
 """A rerun finishes a phase whose total was counted from `job.step`, and obeys a raised one."""
 
 import copy
+import io
 import json
+import pickle
 import sys
 
 import pytest
 
 pytest.importorskip("torch")
+
+import torch
 
 from firstfault.torch.loop.course import Course
 from firstfault.torch.loop.totals import ResumedStep, Totals
@@ -163,7 +167,7 @@ def test_a_total_that_is_added_up_from_the_step_does_not_grow(is_rerun, each_tim
     assert taken == [60, 80]
 
 
-def summed(first, lengths, is_rerun):
+def summed(first, lengths, is_rerun, body="total += n; job.steps(total)"):
     """By a process that resumes in the second of some phases, of steps 10 to 30."""
     totals, taken = Totals(), []
 
@@ -177,9 +181,9 @@ def summed(first, lengths, is_rerun):
             first = not taken and totals.first(second, total, 15, is_rerun)
             taken.append(first or totals.later(Course(step=30), total))
 
-    text = f"total = {first}\nfor n in job.phases({lengths}):\n total += n\n job.steps(total)"
+    text = f"total = {first}\nfor n in job.phases({lengths}):\n {body}"
     exec(text, {"job": Job()})
-    return taken, bool(totals.doubt)
+    return taken, totals
 
 
 def test_a_rerun_whose_sum_lacks_a_short_first_phase_is_refused():
@@ -188,5 +192,26 @@ def test_a_rerun_whose_sum_lacks_a_short_first_phase_is_refused():
 
 
 def test_a_sum_is_in_doubt_once_it_has_grown_by_less_than_the_jobs_phase():
-    assert summed(0, [10, 20], is_rerun=False)[1]
-    assert summed(3, [20, 40], is_rerun=False) == ([30, 70], False)
+    assert summed(0, [10, 20], is_rerun=False)[1].doubt
+    taken, totals = summed(3, [20, 40], is_rerun=False)
+    assert (taken, totals.doubt) == ([30, 70], "")
+
+
+def test_one_that_grows_only_after_each_loop_is_not():
+    taken, totals = summed(10, [20, 20], False, "job.steps(total); total += n")
+    assert (taken, totals.doubt) == ([30, 50], "")
+
+
+def exported(step):
+    torch.save({"step": step}, file := io.BytesIO())
+    return torch.load(io.BytesIO(file.getvalue()))["step"]
+
+
+def test_the_step_can_be_exported_after_a_restart_of_a_running_total():
+    assert exported(summed(0, [20, 20], is_rerun=False)[1].between_loops(50)) == 50
+
+
+@pytest.mark.xfail(strict=True, raises=pickle.UnpicklingError, reason="it is a subclass of int")
+def test_so_it_can_after_totals_that_are_added_up_otherwise():
+    (totals := Totals()).first(Course(step=15, total=20, earlier_total=10), 10, 15, is_rerun=False)
+    assert exported(totals.between_loops(20)) == 20

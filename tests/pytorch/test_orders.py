@@ -3,6 +3,9 @@
 import gc
 import itertools
 import random
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from itertools import islice
 
 import numpy as np
@@ -18,7 +21,7 @@ from torchdata.stateful_dataloader import StatefulDataLoader
 from firstfault.torch import Counts, RefusalError, Stream
 from firstfault.torch.checks.same_data import SameItems
 from firstfault.torch.loop.inputs import Inputs
-from firstfault.torch.state import snapshot
+from firstfault.torch.state import readers, snapshot
 from firstfault.torch.state.own import Own
 from firstfault.torch.state.randomness import Randomness
 
@@ -547,6 +550,18 @@ def test_a_list_that_only_the_data_sets_code_names_is_resumed_in_its_order():
     assert read(resumed(own.counted), 5) == read(own, 5)
 
 
+def test_a_count_in_such_a_list_is_no_shuffle():
+    class Counting(Crops):
+        def __getitem__(self, at):
+            reads[0] += 1
+            return at
+
+    reads = [0]
+    read(own := process(data.DataLoader(Counting())), SIZE + 1)
+    read(process(data.DataLoader(Counting()), state=own.counted), 1)
+    assert reads == [SIZE + 1 + 2]
+
+
 def test_an_unchecked_stream_whose_sampler_shuffles_in_place_is_too():
     def resumed(state=b""):
         order, _ = Order(lambda own: random.shuffle(own.samples) or own.samples), seed()
@@ -562,6 +577,47 @@ def test_a_look_at_its_loader_does_not_move_an_unchecked_streams_place():
     next(iter(loader)), read(own, 2)
     again = process(StatefulDataLoader(range(SIZE)), state=own.counted, is_checked=False)
     assert read(again, 2) == [5, 6]
+
+
+def test_a_pass_that_has_ended_need_not_be_read_alike_again():
+    def resumed(weights, state=b""):
+        order, _ = data.WeightedRandomSampler(weights, 4), seed()
+        return process(data.DataLoader(range(2), sampler=order), state=state)
+
+    read(own := resumed([1, 0]), 3)
+    with pytest.raises(RefusalError, match="not those that the job has trained on"):
+        read(resumed([0, 1], own.counted), 1)
+    read(own, 1)
+    assert read(resumed([0, 1], own.counted), 5) == [1] * 5
+
+
+@pytest.mark.xfail(strict=True, reason="other contents under the same indices may be augmentation")
+def test_rows_that_the_script_has_shuffled_between_passes_are_resumed_or_refused():
+    read(own := process(data.DataLoader(rows := list(range(SIZE)))), SIZE)
+    rows.reverse(), read(own, 2)
+    with suppress(RefusalError):
+        assert read(process(data.DataLoader(range(SIZE)), state=own.counted), 2) == read(own, 2)
+
+
+def test_an_item_may_be_a_dict_whose_keys_are_attributes():
+    class Batch(dict):
+        __getattr__ = dict.__getitem__
+
+    assert read(process([Batch(at=7)]), 1, take=lambda stream: next(stream).at) == [7]
+
+
+def test_a_search_of_the_heap_lets_another_thread_fill_its_tuples():
+    def fill():
+        while not is_done.is_set():
+            tuple(sum(range(300)) for _ in range(25))
+
+    is_done = threading.Event()
+    with ThreadPoolExecutor() as pool:
+        filling = pool.submit(fill)
+        for _ in range(5):
+            readers.chains_over(pool)
+        is_done.set()
+    assert filling.exception() is None
 
 
 def test_columns_that_are_shuffled_in_a_dict_are_resumed_in_their_order():

@@ -91,17 +91,49 @@ def test_lines_after_it_that_ran_before_the_checkpoint_fitted_are_not_undone_in_
 
 
 @pytest.mark.job
-@pytest.mark.parametrize(("items", "status"), [("shown(job.phases([2]))", 1), ("both()", 0)])
+def test_a_restart_that_is_given_no_phase_loses_no_line(job, tmp_path):
+    text = GUARDED.replace("LEAVE", "pass").replace("CHANGE", "1")
+    done = job(text.replace("[2, 4]", "2 for _ in [0] if job.step < 2"), "dies", hosts=1)
+    assert (done.status, (tmp_path / "export").read_text()) == (0, "1")
+
+
+@pytest.mark.job
+@pytest.mark.parametrize(("each_phase", "count"), [(True, 1), (False, 3)])
+def test_only_a_scheduler_that_outlasts_a_left_out_phase_gets_its_count(job, each_phase, count):
+    text = f"""
+        class Ramp:
+            def __init__(self):
+                self.optimizer, self.count = optimizer, 0
+        job.track(model, optimizer)
+        ramp = None if {each_phase} else Ramp()
+        for total in job.phases(range(2, int(sys.argv[1]))):
+            if job.step < total:
+                ramp = Ramp() if {each_phase} else ramp
+                for step in job.steps(total, manual=True):
+                    with step:
+                        train(step, count=ramp.count + 1)
+                        ramp.count += 1
+    """
+    job(text, 3, hosts=1)
+    assert job(text, 4, hosts=1).notes[0]["count"] == count
+
+
+@pytest.mark.job
+@pytest.mark.parametrize(("items", "status"), [("shown(passed(P))", 1), ("flat(P)", 0)])
 def test_phases_are_not_counted_through_a_progress_bar(job, items, status):
     text = f"""
         def shown(items):
+            for each in items:
+                yield each
+        def passed(items):
             yield from items
-        def both():
-            for total in (phases := job.phases([2])):
-                yield job.steps(total)
+        def flat(items):
+            for total in items:
+                yield from loop(total)
         job.track(model, optimizer)
+        P, loop = job.phases([2]), job.steps
         for _, given in enumerate({items}):
-            for step in job.steps(given) if given == 2 else given:
+            for step in loop(given) if given == 2 else [given]:
                 with step:
                     train(step)
     """

@@ -219,6 +219,18 @@ os.system('echo raw > data'); open('data', 'w').write('clean')
     assert rehearsed(lines) == {"new": "2", "b/f": "2", "data": "clean"}
 
 
+BY_A_COMMAND = pytest.param(
+    "os.system('cp -p raw data')",
+    marks=pytest.mark.xfail(strict=True, reason="only its time says that it is new"),
+)
+
+
+@pytest.mark.parametrize("unpacks", ["shutil.copy2('raw', 'data')", BY_A_COMMAND])
+def test_nor_is_one_that_it_has_unpacked_with_an_old_time(rehearsed, unpacks):
+    Path("raw").write_text("raw"), os.utime("raw", (1, 1))
+    assert rehearsed(f"{unpacks}; open('data', 'w').write('clean')")["data"] == "clean"
+
+
 @pytest.mark.parametrize(
     "lines",
     [

@@ -118,6 +118,8 @@ class Originals:
             if event in _WRITES and not (is_edit and path.is_dir()):  # as by O_TMPFILE
                 with suppress(FileNotFoundError):  # a child may outlive the rehearsal
                     self._mark_of(path).touch()
+                    if not os.path.lexists(path):  # an archive may then give it an old time
+                        self._mark_of(path, "new").touch()
             return path
         finally:
             del _thread.is_copying
@@ -150,6 +152,8 @@ class Originals:
         return fits
 
     def _is_older(self, path: Path) -> bool:
+        if self._mark_of(path, "new").exists():
+            return False
         was_older = self._mark_of(path, "touched").exists()
         return was_older or path.lstat().st_mtime_ns < self._began.stat().st_mtime_ns
 

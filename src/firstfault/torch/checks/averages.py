@@ -6,7 +6,6 @@ Tensors are matched by their values, since a script may make its average anew in
 of a tracked average does not count.
 """
 
-import gc
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -89,7 +88,8 @@ class UntrackedAverages:
         """The tensors that are not tracked, and those that are."""
         shapes = {skeleton.local(each).shape for each in self._looks}
         kinds = {*map(id, (torch.Tensor, nn.Parameter, *map(type, self._looks)))}
-        parts = [skeleton.local(each) for each in gc.get_objects() if id(type(each)) in kinds]
+        tensors = heap.instances_of(torch.Tensor)
+        parts = [skeleton.local(each) for each in tensors if id(type(each)) in kinds]
         found = {skeleton.identity(p): p for p in parts if _is_plain(p) and p.shape in shapes}
         tracked = [self._state.tree(), self._state.inventory.unsaved(), self._state.parameters()]
         held = {skeleton.identity(p): p for p in snapshot.dense(tracked).values() if _is_plain(p)}

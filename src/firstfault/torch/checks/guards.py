@@ -29,9 +29,10 @@ from torch.utils.data import Dataset
 from firstfault.torch import skeleton
 from firstfault.torch.checks.clipping import Probes
 from firstfault.torch.checks.loaders import UntrackedLoaders
+from firstfault.torch.loop import callers
 from firstfault.torch.loop.automatic import MANUAL, Automatic
 from firstfault.torch.refusal import RefusalError
-from firstfault.torch.state import heap, readers, snapshot
+from firstfault.torch.state import heap, snapshot
 from firstfault.torch.state.setup import parameters_of
 from firstfault.torch.state.tracked import State
 
@@ -71,7 +72,7 @@ def check_none_dropped(before: Sequence[Any], now: Sequence[Any]) -> None:
 
 
 def check_not_counted(phases: object) -> None:
-    holders = gc.get_referrers(phases, *readers.wrappers_of(phases, sys._getframe(1)))
+    holders = gc.get_referrers(phases, *callers.wrappers_of(phases, sys._getframe(1)))
     tuples = [each for each in holders if type(each) is tuple]
     for each in holders + (gc.get_referrers(*tuples) if tuples else []):
         if type(each) in (enumerate, zip):
@@ -118,7 +119,7 @@ class IdleOptimizers:
 
 
 def _live_optimizers() -> list[Optimizer]:
-    return [each for each in gc.get_objects() if Optimizer in type(each).__mro__]
+    return heap.instances_of(Optimizer)
 
 
 class NoLoop:

@@ -12,7 +12,7 @@ import os
 import time
 import traceback
 import weakref
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence, Sized
 from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -192,6 +192,9 @@ class Passage:
                 self._close_phase()
             self._check_skipped(skipped, None)
             self._is_astray |= bool(skipped)
+            if self.start and self._phase < self.start.phase:
+                self.start.miss_phase(may_be_meant=bool(skipped) or isinstance(items, Sized))
+                self._close_phase()
         except GeneratorExit:
             if self.start and self._exits.is_leaving_on_purpose():
                 try:

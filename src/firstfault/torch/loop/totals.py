@@ -131,8 +131,8 @@ class Totals:
         self._sum_at_first = callers.running_total(frame)
 
     def between_loops(self, step: int) -> int:
-        """For `job.step`."""
-        return ResumedStep(step) if self._skipped else step
+        """For `job.step`. A plain `int` where that will do, since `torch.load` takes no other."""
+        return ResumedStep(step) if self._skipped and not self._adder else step
 
     def first(self, course: Course, total: int, step: int, is_rerun: bool) -> int:
         """Of the loop that the job is in. `step` is what `job.step` has given."""
@@ -143,7 +143,8 @@ class Totals:
         if is_rerun and course.earlier_total and start == 0 and taken < course.total:
             raise RefusalError(_falls_short(total, course.total))
         if total != taken:
-            if not (is_rerun or start in (0, step, self._sum_at_first)):
+            has_added = self._sum_at_first not in (None, total)  # or it adds after each loop
+            if has_added and not (is_rerun or start in (0, step, self._sum_at_first)):
                 self._wrong_sum = _falls_short(total, taken)
             self._adder, self._skipped, self._unexplained = self._sum[0], taken - index(total), None
         return taken

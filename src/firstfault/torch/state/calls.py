@@ -3,7 +3,6 @@
 A `TorchFunctionMode` would have to end in the `with` block in which it began.
 """
 
-import gc
 import threading
 import weakref
 from collections.abc import Callable, Iterable
@@ -16,6 +15,7 @@ from unittest.mock import patch
 import torch
 
 from firstfault.torch import skeleton
+from firstfault.torch.state import heap
 
 # Is given this rank's part of the tensor, the other arguments, and a way to repeat the call.
 Listener = Callable[[torch.Tensor, tuple[Any, ...], Callable[[], object]], None]
@@ -62,7 +62,7 @@ class Cleared:
 
     def __init__(self) -> None:
         self._calls: weakref.WeakKeyDictionary[Any, list[Any]] = weakref.WeakKeyDictionary()
-        for each in gc.get_objects():
+        for each in heap.instances_of(torch.Tensor):
             if type(each) is torch.Tensor and _has_memory(each):
                 self._calls[each.untyped_storage()] = []
         self.tops = 0  # of attempts, since it began

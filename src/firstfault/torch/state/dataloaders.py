@@ -76,6 +76,14 @@ def length_of(source: Any) -> int | None:
     return len(sized) if is_cheap and has_one else None
 
 
+def batches_in(source: Any) -> int | None:
+    """Of a loader that is made only of PyTorch's own samplers."""
+    if not is_indexed(source) or length_of(source) is None:
+        return None
+    is_plain = type(source._index_sampler).__module__.startswith(("torch.", "torchdata."))
+    return len(source) if is_plain else None
+
+
 def only_counts(source: object, state: Any) -> bool:
     """Whether a load would only read so many items again, unchecked."""
     if not (isinstance(source, DataLoader) and isinstance(source.dataset, IterableDataset)):

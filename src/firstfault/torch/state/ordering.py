@@ -65,15 +65,15 @@ class Ordering:
                 part = self.parts[holder]
                 vars(part).update({name: count}) if name in vars(part) else part.set_epoch(count)
 
-    def orders(self, on_pass: object) -> dict[tuple[str, int], bytes]:
+    def orders(self) -> dict[tuple[str, int], bytes]:
         """Of each sequence, with its length."""
-        inner = [
-            (f"{at}.{name}", value)
-            for at, part in self.parts.items()
-            for name, value in (*_within(part), *_named_by(_members_of(part)))
-        ] + _named_by([on_pass])
-        sequences = ((path, each) for path, each in self._values() + inner if _is_a_sequence(each))
-        return {(path, len(each)): _order_of(each[:HEAD]) for path, each in sequences}
+        inner = [(f"{at}.{name}", v) for at, p in self.parts.items() for name, v in _within(p)]
+        return _orders_of(self._values() + inner)
+
+    def named_orders(self, on_pass: object) -> dict[tuple[str, int], bytes]:
+        """Likewise, of those that only its code or that function names."""
+        members = (each for part in self.parts.values() for each in _members_of(part))
+        return _orders_of(_named_by([on_pass, *members]))
 
     def _values(self) -> list[tuple[str, Any]]:
         return [("", self.parts[""])] + [
@@ -136,6 +136,10 @@ def _shown_epoch(part: Any) -> object:
 def _is_a_sequence(value: Any) -> bool:
     is_an_array = type(value) is numpy.ndarray or skeleton.is_dense(value)
     return type(value) is list or (is_an_array and value.ndim > 0)
+
+
+def _orders_of(values: list[tuple[str, Any]]) -> dict[tuple[str, int], bytes]:
+    return {(at, len(each)): _order_of(each[:HEAD]) for at, each in values if _is_a_sequence(each)}
 
 
 def _order_of(head: Any) -> bytes:

@@ -35,6 +35,7 @@ class Place(NamedTuple):
     first_counts: dict[str, int] = {}  # noqa: RUF012
     reorders: bool = False  # a pass has shuffled a sequence in place, on which the next builds
     length: int | None = None  # of the pass, where that is known without reading
+    last: int | None = None  # the number of its items, likewise
     errors: int = 0  # that the pass has raised in place of an item
     # The global generators and the source's, by the number of items that had been read.
     drawn: dict[int, tuple[list[Any], dict[str, Any]]] = {}  # noqa: RUF012
@@ -76,16 +77,19 @@ class Pass:
     ) -> tuple["Pass", Any]:
         """With its first item."""
         new = cls(source, place)
-        ordering, orders = new.ordering, new.ordering.orders(on_pass)
+        ordering, orders = new.ordering, new.ordering.orders()
         new.place = place._replace(first_states=ordering.states(), first_counts=ordering.counts())
+        orders |= ordering.named_orders(on_pass)
         new.announce(on_pass)
+        announced = ordering.named_orders(on_pass)  # a read may only count or cache in those
         new.open()
-        item, now = new.next(), ordering.orders(on_pass)
+        item, now = new.next(), ordering.orders() | announced
         reorders = any(now.get(key, order) != order for key, order in orders.items())
         parts = trails.of_parts(item) if place.trail and type(item) is not Failure else ()
         new.place = new.place._replace(
             reorders=place.reorders or reorders,
             opening=b"" if item is END else new.shown(),
+            last=dataloaders.batches_in(source),
             first_parts=parts,
             original_parts=place.original_parts if place.number else parts,
         )

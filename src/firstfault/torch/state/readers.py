@@ -16,6 +16,8 @@ import numpy
 import torch
 from torch.utils.data import DataLoader
 
+from firstfault.torch.state import heap
+
 MAX_WRAPPERS = 6
 _WRAPPERS = GeneratorType, map, zip, filter, enumerate, islice
 _OVER_SEQUENCES = tuple(type(iter(each)) for each in ([0], (0,), range(1)))
@@ -24,10 +26,7 @@ _OVER_SEQUENCES = tuple(type(iter(each)) for each in ([0], (0,), range(1)))
 def read_by_generators(objects: Sequence[object]) -> list[object]:
     """Those that a live generator has as an argument or a variable, or names as a global."""
     reached: set[int] = set()
-    generators = (
-        [each for each in gc.get_objects() if type(each) is GeneratorType] if objects else []
-    )
-    for generator in generators:
+    for generator in heap.instances_of(GeneratorType) if objects else ():
         for each in gc.get_referents(generator):
             if type(each) is FunctionType:
                 reached.update(id(each.__globals__.get(name)) for name in each.__code__.co_names)
@@ -73,20 +72,8 @@ def generators_of(keepers: Sequence[object]) -> list[object]:
     """Nothing leads from a frame to its generator, so this searches the heap."""
     frames = [each for each in keepers if type(each) is FrameType]
     codes = {each.f_code for each in frames}
-    found = (each for each in gc.get_objects() if type(each) is GeneratorType) if frames else ()
+    found = heap.instances_of(GeneratorType) if frames else ()
     return [each for each in found if each.gi_code in codes and each.gi_frame in frames]
-
-
-def wrappers_of(inner: object, frame: FrameType) -> list[object]:
-    """The generators that were given it and pass its items on, as a progress bar's does."""
-    found = []
-    while (caller := frame.f_back) and caller.f_code.co_flags & inspect.CO_GENERATOR:
-        is_given = any(each is inner for each in caller.f_locals.values())
-        if not is_given or {"steps", "begin", "phases"}.intersection(caller.f_code.co_names):
-            break
-        found += generators_of([frame := caller])
-        inner = found[-1] if found else None
-    return found
 
 
 def open_loops(generators: Sequence[object]) -> int:
@@ -108,14 +95,14 @@ def read_by_a_cycle(sources: Sequence[object]) -> object | None:
     ours = {id(each): each for each in sources}
     loaders = (each for each in sources if isinstance(each, DataLoader))
     ours |= {id(each._iterator): each for each in loaders if each._iterator is not None}
-    cycles = [each for each in gc.get_objects() if type(each) is cycle] if sources else []
+    cycles = heap.instances_of(cycle) if sources else []
     return _read_by(cycles, ours)
 
 
 def chains_over(source: object) -> list[object]:
     """Each `chain.from_iterable` that takes its items apart. It has no frame, and so no keeper."""
     ours = {id(source): source}
-    firsts = ((each, _held_by(each)[:1]) for each in gc.get_objects() if type(each) is chain)
+    firsts = ((each, _held_by(each)[:1]) for each in heap.instances_of(chain))
     return [
         each
         for each, first in firsts

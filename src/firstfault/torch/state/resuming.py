@@ -86,6 +86,12 @@ class Resuming:
             self._ordering.set_states(self._scripts_states)
             if reached := self._go(_Way(loads=True), None):
                 return reached
+        if place.read == place.last:  # nothing of that pass is left to repeat or to skip
+            self._draw_as_then(place.read, set())
+            self._ordering.set_counts(self._scripts_epochs)
+            for generator, state in self._tracked:
+                generator.set_state(state)
+            return Pass(source, place), END
         raise self._other_items()
 
     def _other_items(self) -> RefusalError:

@@ -183,7 +183,7 @@ class Stream:
             return True
         if not place.trail or place.length != dataloaders.length_of(self.source):
             return False
-        self._counted = place._replace(state=None, latest=None, skip=place.read)
+        self._counted = place._replace(state=None, latest=None, skip=place.read, last=None)
         try:
             self._read_ahead()
         except RefusalError:
@@ -335,5 +335,5 @@ def _copy_of(item: Any) -> Any:
     try:
         with _ViewsApart():
             return item if type(item) is Failure else copy.deepcopy(item)
-    except (TypeError, RuntimeError):  # such as an open file, or a tensor with a history
+    except Exception:  # an open file, a tensor with a history, or a `__getattr__` of its own
         return item
