@@ -241,6 +241,14 @@ def test_a_logs_last_line_shows_its_zone(tmp_path, monkeypatch, east_h, before_s
     assert len(uvloop.run(scenario())) == (before_s < 0)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an old record leaves the same log")
+def test_a_log_that_ends_with_no_date_keeps_its_new_record(tmp_path, monkeypatch):
+    """Its zone is two hours west. A record from two hours before the boot reads the same."""
+    monkeypatch.setattr(psutil, "boot_time", lambda: time.time() - 60)
+    dated = f"{datetime.fromtimestamp(psutil.boot_time() - 7200)} {XID_79}"
+    assert is_broken_after_a_reboot(tmp_path, monkeypatch, "monitor.log", dated)
+
+
 @pytest.mark.parametrize("why_not", ["it names its zone", "it was rotated since"])
 def test_a_late_change_of_a_log_shows_no_zone(tmp_path, monkeypatch, why_not):
     async def scenario():

@@ -14,6 +14,8 @@ This also keeps a zone to the east from making an old record look new.
 **A wrong first try** also did so for a line that names its zone, and with the time at which a rotation had emptied the file. An independent model tester
 (tools-u2) got a repaired host quarantined that way: `test_a_late_change_of_a_log_shows_no_zone`.
 
-**Limit.** A log that is empty, or whose last line has no date, is still read in the agent's zone.
+**Limit.** A log that is empty, or whose last line has no date, is still read in the agent's zone. Nothing else shows it:
+`test_a_log_that_ends_with_no_date_keeps_its_new_record`, which is expected to fail, has the very input of
+`test_a_record_from_long_before_the_boot_convicts_nobody`.
 
 **Test.** `test_a_logs_last_line_shows_its_zone`, seen to fail both ways without the fix, and core-t6.
