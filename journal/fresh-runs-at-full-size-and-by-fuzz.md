@@ -37,3 +37,5 @@ Case run-r9 did not train again within 150 s, once, at `0a243dc` on an overloade
 the output, all trained again. Four more were cut off before a result. The stand-in that `run` has since 461feed is a suspect, and nothing shows it.
 Later, 30 more pauses of 1 to 7 s, with four jobs on three cores for 24 of them, all ended in training. Reading the stand-in for a race found none.
 On 0.3.0, 12 more runs of the case on two busy cores all trained again.
+Seven more pauses of 4 to 8 s did too, six of them with the sentry paused as well, and three on `0a243dc` itself. They showed [another bug](bugs/verdicts/an-agent-that-spoke-before-it-looked.md).
+Case K65 is the expected failure. It keeps the output, should this happen again.

@@ -30,19 +30,40 @@ fault, and the rest until about when the answer is given. All but the last are i
 | Two hosts are suspended past the time-out, with no coordinator up | Only their agents are, while their ranks wait for storage |
 | A host is suspended before it starts its ranks | Only its agent is |
 | A fabric drops a flow that no probe or counter shows | The receiver's GPU dies |
+| A rank hangs as a first pass of 30 s begins | That pass takes 2.5 times as long |
+| A rank hangs behind a storage stall | It only waits too, and its agent cannot see for what |
+| Two members enter a wrong operation that is new to all | The third does. The two operations' names are swapped |
+| A port with no counters dies as its host loads | An unused port goes down, and the path from its only prober dies |
+| A GPU dies, and 7 s later its peer's port is down for 44 s | That peer's link fails one way first, and TCP backs off |
 | A rank polls a hung device (`tests/agent/test_waits.py`) | It polls for a file |
 
 A pair shows that no rule could do better with what agents report today. New evidence could part some, such as a probe on the
 job's own transport, or a try of the file from another host.
 
+The pair with the failing link is of an unchanged script. In the simulator's elastic job, as in seed 12200119, one field differed:
+the sound rank says whose message it still lacks. A real rank knows that only in the library's own operations.
+
+## Shown on real processes
+
+Each ran once, as two nodes under `firstfault run` with Gloo and a 600 s time-out. We compared the positions in the stored reports
+after about 50 s, and they differed only in their times. These have no test.
+
+| One run | The other |
+|---|---|
+| Rank 0's main thread hangs on an `Event`, while its saving thread rightly waits for rank 1 | Rank 0 rightly waits on an `Event` for that thread, and rank 1 has skipped its save |
+| Under `python -S`, rank 0 hangs and rank 1 waits for it in a sum | Rank 1 hangs, and rank 0 waits |
+
+Our first try at the threads hung on a bare lock, and the reports did differ: only that main thread counted as still. A sound wait on a
+bare lock should look the same, and we did not run it.
+
 ## Open, with an argument but no pair
 
 | Case | Why it stays | Expected failure |
 |---|---|---|
-| A hang behind a storage stall | We tried a pair, and it differed: the simulator's hung rank stops showing its wait for the file. But so does a rank whose agent may not read its calls, or one that polls, so naming it would name those | `test_regressions.py` |
-| A hang that spins, in an allowance or beside a busy thread | A long kernel or a compilation spins too. It takes a reading of the device's progress, which the agent does not have | `test_scope.py`, `test_waits.py` |
+| A hang that spins, in an allowance such as a warm-up's, or beside a busy thread | A long kernel or a compilation spins too. It takes a reading of the device's progress, which the agent does not have. A slow warm-up gave no pair, since the simulator's slow rank waits inside an operation | `test_scope.py`, `test_waits.py` |
 | A spare is cut off just before its plan | Its next heartbeat is not yet due. Waiting for one would delay every plan, and only move the window | `test_open_verdicts.py` |
-| A hang under `python -S`, or outside the dispatcher | No rank shows an operation, so all look idle at one point | `test_indistinct.py`, all twins |
+| Storage stalls before an unchanged script's first operation (seeds 12300001 and 12300128) | A sound start reads files for minutes too, and must get no verdict | `test_open_verdicts.py` |
+| A path dies while the job loads, and it is made to load again (seed 12200092) | No rank uses that path until the load ends, and it is named 1 s after that. The checker excuses only the first load, and we did not ease it | `test_open_verdicts.py` |
 
 ## A starved machine
 
