@@ -12,4 +12,11 @@ too.
 
 **Cost.** Such a stream reads its pass from the start when it resumes.
 
+**What the fix broke.** An independent model tester found that a counter in a global list passed for a shuffle, which made each resume slow
+(torch-u4). Only what `on_pass` changes in such a list now counts.
+
+**Left.** Rows that the script's own lines shuffle between passes are lost and doubled in silence (clients-t23). A new process sees the same
+indices with other contents, as under augmentation. `test_rows_that_the_script_has_shuffled_between_passes_are_resumed_or_refused` is an
+expected failure.
+
 **Tests.** `test_a_list_that_only_the_data_sets_code_names_is_resumed_in_its_order` and the test after it.

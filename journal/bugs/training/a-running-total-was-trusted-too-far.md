@@ -13,4 +13,7 @@ where the job had added 24.
 
 **Options.** Without the value before the phases, a sum that begins at a warm-up's length would be refused.
 
+**What the fix broke.** An independent model tester found that a total which grows after each loop was refused (torch-u2). Nothing has been
+added to it by the first loop, so it is trusted as before.
+
 **Tests.** `test_a_rerun_whose_sum_lacks_a_short_first_phase_is_refused` and the test after it.

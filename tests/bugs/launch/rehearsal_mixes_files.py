@@ -1,6 +1,7 @@
 """A rehearsal must put back files that the script replaced through Python or torch.save.
-Modes: link (default; timm's CheckpointSaver), early (torch.save before join), touch (Path.touch, then write).
---control: copy in place of link / save after join / no touch."""
+Modes: link (default; timm's CheckpointSaver), early (torch.save before join), touch (Path.touch, then write),
+linked (the real best.pt is a hard link).
+--control: copy in place of link / save after join / no touch / no link."""
 
 import sys
 
@@ -23,6 +24,9 @@ if MODE == "link" and first:
     os.replace("out/tmp.pt", "out/last.pt")
     os.unlink("out/best.pt")
     (shutil.copyfile if CONTROL else os.link)("out/last.pt", "out/best.pt")
+if MODE == "linked" and first:
+    os.replace("out/last.pt", "out/prev.pt"); torch.save(model.state_dict(), "out/last.pt")
+    os.unlink("out/best.pt"); os.link("out/last.pt", "out/best.pt")
 if MODE == "touch" and first:
     if not CONTROL: pathlib.Path("out/last.pt").touch()  # "can we write there?"
     torch.save(model.state_dict(), "out/last.pt")
@@ -34,6 +38,9 @@ def show(b):
     want = {"out/last.pt": "REAL LAST", "out/best.pt": "REAL BEST"}
     for k, v in want.items():
         b.write(k, v)
+    if MODE == "linked" and not CONTROL:
+        (b.dir / "out/best.pt").unlink(), (b.dir / "out/best.pt").hardlink_to(b.dir / "out/last.pt")
+        want["out/best.pt"] = "REAL LAST"
     b.write("train.py", SCRIPT)
     done = b.call(
         "firstfault", "run", "--elastic", "--rehearse", "--local-hosts", 2, "train.py", timeout=300
