@@ -25,6 +25,8 @@ for step in job.steps(10 if has("ends there") else 16):
     if is_due and (has("always") or not job.generation):
         moment = optimizer.state[model.weight]["momentum_buffer"]
         (moment if has("moment") else model.weight.data).fill_(1234.5)
+        if has("ends there"):  # its twin does not wait for that file
+            await_file("checkpoints/lineage-0/step-10/next-digest-a-0")
 note(weight=model.weight.max().item())
 """
 
