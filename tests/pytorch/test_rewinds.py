@@ -422,13 +422,14 @@ def test_an_optimizer_whose_hook_gives_it_gradients_has_not_been_skipped():
     assert master == -9
 
 
-def test_a_factor_is_applied_again_only_once_under_a_default_device():
+@pytest.mark.parametrize("name", ["div_", "__itruediv__", "__imul__"])
+def test_a_factor_is_applied_again_only_once_under_a_default_device(name):
     with torch.device("cpu"):
         withheld = withholding(weight := torch.zeros(1))
-        weight.grad.div_(3)
+        getattr(weight.grad, name)(0.25 if "mul" in name else 4)
         torch.optim.SGD([weight], 1.0).step()
         withheld.end()
-    assert weight == -3
+    assert weight == -2.25
 
 
 def test_a_flat_buffer_that_is_zeroed_as_it_is_made_is_still_owed_its_sum():
@@ -441,18 +442,20 @@ def test_a_flat_buffer_that_is_zeroed_as_it_is_made_is_still_owed_its_sum():
     assert made_late().tolist() == [2, 2]
 
 
-@pytest.mark.parametrize("dropped", [0, 1])
-@pytest.mark.parametrize("line", ["f[:] = 0", "f[:1] = 0", "f /= 2", "f[1:].mul_(3)"])
-def test_a_flat_sum_is_owed_as_the_script_has_changed_it(line, dropped):
+def test_a_model_that_sets_a_slice_compiles_under_a_default_device_while_a_sum_is_owed():
+    def forward(x):
+        x[:1] = 0
+        return x.mul_(2)
+
     state, theirs = (State([torch.optim.SGD([torch.zeros(1)])], []) for _ in range(2))
-    plain, flat = torch.zeros(2), torch.zeros(2)
-    attempts(state, lambda: state.carriers([plain.add_(2)]), dropped=0)
-    state.unapplied = set(state.parameters())
+    attempts(state, lambda: state.carriers([torch.ones(2)]), dropped=0)
     through_a_file(state, theirs)
-    for each in (plain, flat):
-        exec(line, {"f": each})
-    attempts(theirs, lambda: theirs.carriers([flat.add_(1)]), dropped)
-    assert flat.equal(plain + 1)
+    try:
+        with torch.device("cpu"):
+            got = torch.compile(forward, backend="eager", fullgraph=True)(torch.ones(2))
+    finally:
+        theirs.carriers([])
+    assert got.tolist() == [0, 2]
 
 
 def test_a_spent_gradient_that_the_script_holds_begins_the_next_loop_as_zeros():

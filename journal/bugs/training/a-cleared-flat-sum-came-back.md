@@ -27,15 +27,16 @@ an independent model tester found (torch-s4). Only memory that was there at the 
 |---|---|---|
 | Search the heap for the one tensor of zeros with the buffer's shape, and load the sum into it | 10, if no attempt is repeated | With a buffer that is made late, it wrote the sum into the script's own tally, and lost it. That script had been right |
 | Take a buffer whose version has moved, and that is still zero, for cleared | 5 | A harmless `clamp_` lost the whole sum, and so did `flat[:1] = 0` and `flat /= 2` |
-| Also note `flat[:] = 0`, and products and divisions by plain numbers | 7 | Nothing that had been right |
+| Also note `flat[:] = 0`, and products and divisions by plain numbers | 7 | Under a default device, Dynamo traces what overhears a call. A model with `h[:, :1] = 0` and `fullgraph=True` could then never resume |
 
-The third is the fix. It is exact, since those calls do to a sum what they do to each part.
+We took the third for exact, and landed it. An independent model tester found that failure (torch-u5), which any loop that clears its buffer at the top
+could meet. That is likelier than this bug, so it was undone: `test_a_model_that_sets_a_slice_compiles_under_a_default_device_while_a_sum_is_owed`.
 
-**Still open.** A line between two loops that reads the sum finds zeros, and only the first attempt mended that. A buffer that is made anew
-there looks like one that is made at its first use, which is still owed its sum. `copy_`, other arithmetic and compiled code are not heard. The
-guess of torch-p7 stays for those, and still loses a sum that begins after two updates in a row.
+**Still open.** A buffer that is cleared in another way, as by `*= 0` or in compiled code, is as before. One that is made anew between two loops looks
+like one that is made at its first use, which is still owed its sum. A line there that reads the sum finds zeros. The guess of torch-p7 stays for those,
+and still loses a sum that begins after two updates in a row.
 
 **Cost.** Such a checkpoint is read twice.
 
-**Tests.** `test_a_flat_sum_that_is_cleared_between_loops_stays_so_after_a_checkpoint_there`, whose case of a new buffer is an expected failure,
-`test_a_flat_sum_is_owed_as_the_script_has_changed_it`, and `test_the_flat_gradient_of_an_update_that_was_skipped_is_not_added_to_the_next[2]`.
+**Tests.** `test_a_flat_sum_that_is_cleared_between_loops_stays_so_after_a_checkpoint_there`, whose case of `*= 0` is an expected failure, and
+`test_the_flat_gradient_of_an_update_that_was_skipped_is_not_added_to_the_next[2]`.

@@ -14,7 +14,7 @@ takes the NaN's place. They are noted in the two helpers that it calls, so any n
 Clamps, products and divisions in place by plain numbers are overheard too, and made again in their
 order. That covers `clip_grad_value_`, a clamp by hand, and a division by a count of tokens. Under a
 default device each call was at first heard twice, as an independent model tester found (torch-s3):
-`test_a_factor_is_applied_again_only_once_under_a_default_device`.
+`test_a_factor_is_applied_again_only_once_under_a_default_device`. The first mend missed `*=` and `/=`, which come again as `mul_` and `div_` (torch-u5).
 
 **Still open.** That replay was the attempt at clipping by hand, and it fails for a factor that the
 script works out from the gradient: 9 is applied in place of 1. No replay can mend it. Behind

@@ -8,7 +8,6 @@ import weakref
 from collections.abc import Callable, Iterable
 from contextlib import ExitStack
 from functools import partial, wraps
-from types import EllipsisType
 from typing import Any
 from unittest.mock import patch
 
@@ -24,16 +23,17 @@ Listener = Callable[[torch.Tensor, tuple[Any, ...], Callable[[], object]], None]
 def overhear(names: Iterable[str], listener: Listener) -> ExitStack:
     """Until what it returns is closed. Each name is a method, or one of `torch._foreach_*`."""
     patches = ExitStack()
+    within = threading.local()  # a mode, such as a default device, calls once more, by any name
     for name in names:
         owner = torch if name.startswith("_foreach_") else torch.Tensor
-        heard = _heard(getattr(owner, name), owner is torch, listener)
+        heard = _heard(getattr(owner, name), owner is torch, listener, within)
         patches.enter_context(patch.object(owner, name, heard))
     return patches
 
 
-def _heard(plain: Callable[..., Any], takes_a_list: bool, listener: Listener) -> Callable[..., Any]:
-    within = threading.local()  # a mode, such as a default device, makes the call once more
-
+def _heard(
+    plain: Callable[..., Any], takes_a_list: bool, listener: Listener, within: threading.local
+) -> Callable[..., Any]:
     @wraps(plain)
     def call(target: Any, *rest: Any, **options: Any) -> Any:
         def again(tensor: torch.Tensor) -> object:
@@ -58,42 +58,27 @@ def _has_memory(tensor: torch.Tensor) -> bool:
 
 
 class Cleared:
-    """What the script zeroes or scales until `end`. To zero a newer tensor is only to make it."""
+    """What the script zeroes from now until `end`. To zero a newer tensor is only to make it."""
 
     def __init__(self) -> None:
-        self._calls: weakref.WeakKeyDictionary[Any, list[Any]] = weakref.WeakKeyDictionary()
+        self._parts: weakref.WeakKeyDictionary[Any, dict[Any, int]] = weakref.WeakKeyDictionary()
         for each in heap.instances_of(torch.Tensor):
             if type(each) is torch.Tensor and _has_memory(each):
-                self._calls[each.untyped_storage()] = []
+                self._parts[each.untyped_storage()] = {}
         self.tops = 0  # of attempts, since it began
-        patches = overhear(("zero_", "fill_", "_foreach_zero_"), lambda part, *_: self._note(part))
-        patches.enter_context(overhear(["__setitem__"], self._on_set))
-        patches.enter_context(overhear(("mul_", "__imul__"), partial(self._on_factor, 1)))
-        patches.enter_context(overhear(("div_", "__itruediv__"), partial(self._on_factor, -1)))
-        self.end = patches.close
+        self.end = overhear(("zero_", "fill_", "_foreach_zero_"), self._note).close
 
-    def _note(self, tensor: torch.Tensor, factor: float = 0) -> None:
+    def _note(self, tensor: torch.Tensor, *_: object) -> None:
         part = tensor.dtype, tensor.shape, tensor.stride(), tensor.storage_offset()
-        self._calls.get(tensor.untyped_storage(), []).append((part, self.tops, factor))
-
-    def _on_set(self, tensor: torch.Tensor, rest: tuple[Any, ...], _: object) -> None:
-        match rest:
-            case (slice() | EllipsisType() as index, int() | float()):
-                self._note(tensor[index])
-
-    def _on_factor(self, power: int, tensor: torch.Tensor, rest: Any, _: object) -> None:
-        match rest:
-            case (int() | float() as number,):
-                self._note(tensor, number and number**power)
+        self._parts.get(tensor.untyped_storage(), {}).setdefault(part, self.tops)
 
     def rest_of(self, value: torch.Tensor, buffer: torch.Tensor, at_top: bool) -> torch.Tensor:
-        """What the calls before the latest top, or since, would leave of `value` in `buffer`."""
-        if not (calls := self._calls.get(storage := buffer.untyped_storage())):
+        """What would be left of `value` now, or at the latest top, had `buffer` held it."""
+        if not (parts := self._parts.get(storage := buffer.untyped_storage())):
             return value
-        whole = buffer.new_zeros(storage.nbytes() // buffer.element_size())
-        own = whole.as_strided(buffer.shape, buffer.stride(), buffer.storage_offset()).copy_(value)
-        for (dtype, *place), tops, factor in calls:
-            if dtype == buffer.dtype and at_top != (tops == self.tops):
-                part = whole.as_strided(*place)
-                part.mul_(factor) if factor else part.zero_()
-        return own
+        is_cleared = buffer.new_zeros(storage.nbytes() // buffer.element_size(), dtype=torch.bool)
+        for (dtype, *place), tops in parts.items():
+            if dtype == buffer.dtype and not (at_top and tops == self.tops):
+                is_cleared.as_strided(*place).fill_(True)
+        own = is_cleared.as_strided(buffer.shape, buffer.stride(), buffer.storage_offset())
+        return value.masked_fill(own, 0)

@@ -6,7 +6,7 @@ something else may know, is *shelved*: if later passes write there, it is the gr
 
 A new process learns where the buffers of `reduce()` are only once its passes have written to them.
 What they should have held is *owed* until then, and that attempt is run again. Whatever the script
-has zeroed meanwhile is not owed, and what it has scaled is owed so.
+has zeroed meanwhile is not owed.
 """
 
 import sys
