@@ -94,3 +94,16 @@ def test_a_healed_path_is_recovering_though_its_targets_agent_is_late(answered_s
     wait_with_answers(driver, 3)
     probes = driver.snapshots()[-1].probes
     assert [(each.result, each.recovering) for each in probes] == [("answered", True)]
+
+
+@pytest.mark.parametrize("cut_s", [0, 20], ids=["only its agent stalled", "it was cut off"])
+def test_a_cut_is_recovering_too_if_it_is_of_an_unheard_host_whose_kernel_answers_first(cut_s):
+    driver = Driver.training()
+    for tenth in range(10 * (cut_s + 8)):
+        driver.do("on_message", "c0", Ask(relay=("h1",)))
+        if tenth >= 10 * cut_s:
+            driver.do("on_answer", "h1")
+        driver.wait(0.1)
+    wait_with_answers(driver, 1)
+    probes = driver.snapshots()[-1].probes
+    assert [(each.result, each.recovering) for each in probes] == [("answered", bool(cut_s))]

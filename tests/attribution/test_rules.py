@@ -582,6 +582,12 @@ def test_but_none_while_it_is_held_for_a_broken_host_that_has_been_released(scen
     assert scene.verdict(stalled_s=600.0, ruled=(held,), rules_version=7).outcome == "unattributed"
 
 
+def test_nor_while_tcp_may_still_back_off_from_a_cut_that_began_the_wait(scene):
+    scene.others_wait_on_rank_2(still_s=90.0, probes={"h2": ("answered", 30.0, True)})
+    assert scene.verdict(stalled_s=30.0) is None
+    assert scene.verdict(stalled_s=46.0).outcome == "unattributed"
+
+
 def test_a_held_verdict_is_not_given_twice(scene):
     scene.fault(2, "device")
     assert (

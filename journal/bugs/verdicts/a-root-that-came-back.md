@@ -1,6 +1,6 @@
 # A long-held job was rolled back as its silent host came back
 
-**Found by.** An independent model tester (core-t10).
+**Found by.** An independent model tester (core-t10 and core-t12).
 
 **How it showed.** A host was cut off or lost power, and the job was held for over three time-outs for want of it. As it came back,
 one verdict suspected a sound host too, and another named nobody. That one's full restart asked no replica to save, and struck the sound host.
@@ -18,7 +18,12 @@ rules 7 are judged as before.
 **Wrong guess.** [The fix for a release](a-released-host-left-no-root.md) had treated one way in which a root leaves the evidence. It
 stays, since a job can be held for long after a release.
 
-**Test.** `test_a_long_held_job_loses_no_step_when_its_host_returns`, and `core/long_hold.py cut` and `power`.
+**A fourth cause.** The same tester once saw both ends of the healed path named, and we then saw another rollback with `long_hold.py freeze
+--paused`. A cut's end was forgotten if a handshake got through before a ping did, since the probe then looked like one of a stalled
+agent. Such a probe is now recovering too, if its target's kernel had been away for over 3.5 s. Any recovering path gives TCP its time.
+
+**Test.** `test_a_long_held_job_loses_no_step_when_its_host_returns`, `test_nor_while_tcp_may_still_back_off_from_a_cut_that_began_the_wait`,
+the last in `tests/agent/test_probes.py`, and `core/long_hold.py`.
 
 **Cost.** If the job stays stuck with no root after its named host has returned, its restart comes three time-outs after that return, or up to
 120 s if that is longer. Before, a long hold had used that wait up.

@@ -79,12 +79,14 @@ def _awaits_a_repair(case: Case) -> bool:
 
 
 def _may_back_off(case: Case) -> bool:
-    """A host that was named is back since the stall's count began, and TCP may yet try again."""
+    """A host is back since the stall's count began, and TCP may yet try again."""
     facts = case.facts
     was_away = any(each.away and TRAINING in facts.circles(each.hosts) for each in facts.ruled)
     is_current = facts.bundle.rules_version > FIRST_CLAIMING_RULES
     is_over = rules_out_a_cut(facts.bundle.stalled_s, case.graph.longest_wait_s)
-    return was_away and is_current and facts.job.elastic and not is_over
+    return (
+        bool(was_away or case.reach.recovering) and is_current and facts.job.elastic and not is_over
+    )
 
 
 def overdue(case: Case, circles: set[int]) -> Iterator[Draft]:

@@ -65,6 +65,7 @@ class _Target:
         self.since_s = 0.0
         self.crossed = 0
         self.recovered_at_s: float | None = None  # set while it is recovering
+        self.kernel_back_at_s = -inf  # when its kernel last answered after a silence of its own
         self.confirm_at_s = inf  # when to report that its return has lasted
         self.relayed: tuple[Event, ...] = ()  # its latest answer to a relay
 
@@ -150,6 +151,7 @@ class Prober:
         if target.is_mute or self._lasts(target.missed_at_s, now_s):
             is_news = target.result == "silent" and not target.is_mute
             target.kernel_answered_at = target.unanswered
+            target.kernel_back_at_s = now_s if is_news else target.kernel_back_at_s
             return is_news
         if target.result == "silent":
             self._recover(target, now_s)
@@ -267,6 +269,8 @@ class Prober:
         only_held_back = result == "refused" and since_s - target.since_s < REFUSAL_GAP_S
         if target.result == "silent" and not only_held_back and target.kernel_answered_at is None:
             self._recover(target, since_s)
+        elif target.is_mute and target.kernel_back_at_s - target.since_s > REFUSAL_GAP_S:
+            self._recover(target, target.kernel_back_at_s)  # a cut, which a handshake saw end
         if not result == target.last_result == "answered":  # one lost ping is no cut
             target.since_s = since_s
         if target.recovered_at_s is not None:
