@@ -14,3 +14,8 @@ was an expected failure.
 
 **What stays.** The host and all coordinators may die together, before any entry has followed the plan. The ledger is then the same as if the
 host had died just before the plan, when it must be named.
+
+**A later attempt, which is not merged.** Recording the note as soon as such a host is heard made
+`test_nor_is_one_that_is_switched_off_just_as_they_do` pass. In virtual time, a host that was switched off with all coordinators 0.05 to 4 s after the plan
+got no verdict, and one that died just before the plan was still named. It adds an entry to each swap, which changed five of six
+transcripts. There was no time to run the tests on real processes with it.
