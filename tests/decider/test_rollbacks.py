@@ -465,3 +465,21 @@ def test_a_slow_step_does_not_end_an_evictions_wait():
     site.load(0, 1)
     site.wait(3)
     assert plans(site) == [("partial", (0, 1)), ("partial", (2,))]
+
+
+@pytest.mark.parametrize("is_dead", [True, False])
+def test_that_save_is_awaited_only_if_its_agent_or_a_stand_in_speaks_in_time(is_dead):
+    site = Site.training()
+    site.stop()
+    site.start(min_replicas=2, timing=replace(site.job.timing, collective_timeout_s=600))
+    site.load(0, 1, 2)
+    site.wait(60)
+    site._beat = lambda host: replace(Site._beat(site, host), checkpoint=None)  # it saves slowly
+    site.lose_agent("h5")
+    site.wait(2)
+    if not is_dead:
+        site._decider._roster.overheard_duty = lambda *_: site._duty(2, False)
+    site.break_gpu("h0", "h2")
+    assert site.state.view.rescuer == 2
+    site.wait(4)
+    assert len(site.state.plans) == is_dead

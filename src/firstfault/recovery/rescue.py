@@ -8,6 +8,7 @@ never longer than the work that it could save, nor than the job's time-out.
 """
 
 from collections.abc import Collection
+from math import inf
 
 from firstfault import records
 from firstfault.attribution.verdict import Verdict
@@ -100,7 +101,11 @@ class Rescues:
                 if is_old or roster.may_be_backlog(host, now_s):
                     continue
                 duty = roster.duty(host, replica, state)
-            elif is_asked or roster.may_be_heard_elsewhere(host, now_s):
+            elif roster.may_be_heard_elsewhere(host, now_s):
+                continue
+            elif is_asked:
+                if self._was_asked_in_vain(host, replica, now_s):
+                    return 0
                 continue
             else:
                 duty = roster.overheard_duty(host, replica, state, now_s)
@@ -118,6 +123,18 @@ class Rescues:
         if trains and 0 not in steps:  # its ranks find a step that they share
             return assumed if is_asked else max(steps, default=assumed)
         return 0 if len(steps) > 1 else max(steps, default=assumed)
+
+    def _was_asked_in_vain(self, host: str, replica: int, now_s: float) -> bool:
+        """Whether it was unheard by the request, and no stand-in speaks for it by now."""
+        state, roster = self._state, self._roster
+        asked_for_s = now_s - min(self._since_s.values(), default=-inf)
+        return (
+            host in roster.beats
+            and roster.beats[host].slot < state.rescue_asked
+            and roster.silent_s(host, now_s) - roster.patience_s
+            > max(asked_for_s, SHORTEST_OUTAGE_S)
+            and not roster.overheard_duty(host, replica, state, now_s)
+        )
 
 
 def _lacks_replicas(state: JobState, plan: records.Plan | Hold | None, lost: set[int]) -> bool:
