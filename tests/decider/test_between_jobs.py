@@ -74,6 +74,7 @@ def test_a_stop_has_the_survivors_save_though_plans_are_paused():
     assert (site.state.ended, saved and saved.step) == ("stopped", 40)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it waits for `resume`")
 @pytest.mark.parametrize("sits_out", [True, False], ids=["too few are left", "none may sit out"])
 def test_and_though_a_spare_is_free(sits_out):
     site = Site.training(sit_out=sits_out)

@@ -1,16 +1,19 @@
 # Two more stops that did not end
 
-**Found by** an independent model tester, as tools-t3 and tools-t4.
+**Found by** an independent model tester, as tools-t3 and tools-t4. **The second is open.**
 
-**How it showed.** With plans paused, a spare free and a rank dead, `stop` neither saved nor ended. And with no spare, a `stop` just before the verdict
-on a lost host saved every step, and then left the hosts idle for ten minutes.
+**How it showed.** With no spare, a `stop` just before the verdict on a lost host saved every step, and then left the hosts idle for ten minutes.
+And with plans paused, a spare free and a rank dead, `stop` neither saves nor ends until somebody runs `resume`.
 
-**Cause.** [The fix for a pause](a-stop-under-a-pause-saved-nothing.md) asked whether a plan was possible, and not whether one was allowed.
-The ten minutes are for a save that may be under way, and only a fatal record cut them short.
+**Cause.** The ten minutes are for a save that may be under way, and only a fatal record cut them short.
+[The fix for a pause](a-stop-under-a-pause-saved-nothing.md) asks whether a plan is possible, and not whether one is allowed.
 
-**Fix.** A pause counts as a hold once the job is to stop, and survivors are also asked to save where none may sit out. If `resume` would bring only a partial plan,
-the job ends only once every step is saved, since that plan would lose none. A host that has timed out now cuts the wait short too, with the same
-guards: all is saved, nothing has moved for the stall limit, and a rank is inside a step. The two cases end in 1 s and 22 s.
+**Fix of the first.** A host that has timed out cuts the wait short too, with the same guards: all is saved, nothing has moved for the stall limit,
+and a rank is inside a step. The case ends in 22 s.
 
-**Test.** `test_and_though_a_spare_is_free` and `test_a_stop_just_before_the_verdict_on_a_lost_host_ends_the_job` in `tests/decider/test_between_jobs.py`,
-seen to fail without the fix, and both cases.
+**What failed for the second.** We let a pause count as a hold once the job is to stop. The case then saved and ended in 1 s. But a held job is ended once
+its verdict has timed out, and under a pause ranks often outlive that. Two independent model testers had `stop` kill ranks that were training, saving,
+in their last lines or about to resume, three times with no checkpoint (tools-u8, tools-u9, core-u2, core-u4). That lost steps, where the old bug only waits, so it was undone.
+
+**Test.** `test_a_stop_just_before_the_verdict_on_a_lost_host_ends_the_job` in `tests/decider/test_between_jobs.py`, seen to fail without the fix.
+`test_and_though_a_spare_is_free` is expected to fail.

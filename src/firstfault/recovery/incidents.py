@@ -202,9 +202,7 @@ class Incidents:
         plan = _PAUSED if state.paused else agenda.plan
         if isinstance(plan, Plan):
             return records.Replan(plan)
-        # A partial plan would keep the steps that no survivor has saved, so it waits for `resume`.
-        keeps_more = isinstance(agenda.plan, Plan) and agenda.plan.scope == "partial"
-        is_to_end = state.view.stopping and (not keeps_more or self._has_saved_all(agenda))
+        is_to_end = state.view.stopping and isinstance(agenda.plan, Hold)
         if is_to_end and (self._bars_a_vote(agenda) or self._hangs_with_all_saved(agenda, now)):
             return records.End("stopped", agenda.supply.checkpoint)
         self.waiting_for, self.blocked = plan.reason, plan
@@ -225,10 +223,10 @@ class Incidents:
 
     def _hangs_with_all_saved(self, agenda: _Agenda, now: Now) -> bool:
         """A rank may outlive its GPU. The last checkpoint is all that a stop would wait for."""
-        state, roster = self._state, self._roster
+        state, roster, saved = self._state, self._roster, agenda.supply.checkpoint
         findings = (finding for each in agenda.due.values() for finding in each.findings)
         is_lost = agenda.supply.timed_out or any(map(has_record, findings))
-        if not (is_lost and self._has_saved_all(agenda)):
+        if not (is_lost and saved and saved.step >= roster.step):
             return False
         return now.mono_s - roster.motion.moving_at_s >= roster.timing.stall_limit_s and any(
             duty.phase == "training" and state.view.trains(duty.replica) and not duty.between_steps
@@ -237,18 +235,12 @@ class Incidents:
             for duty in roster.beats[host].duties
         )
 
-    def _has_saved_all(self, agenda: _Agenda) -> bool:
-        saved = agenda.supply.checkpoint
-        return saved is not None and saved.step >= self._roster.step
-
     def _rescue(self, agenda: _Agenda, now: Now, *new: Verdict) -> records.Rescue | None:
         held = (each for each in self._state.held() if agenda.waits.get(each.number) != _EARLY)
         verdicts = [*(each.verdict for each in held), *new]
         if not verdicts:
             return None
-        is_barred = agenda.plan and self._state.paused and self._state.view.stopping
-        plan = _PAUSED if is_barred else agenda.plan
-        return self._rescues.wanted(verdicts, plan, agenda.supply, now.mono_s)
+        return self._rescues.wanted(verdicts, agenda.plan, agenda.supply, now.mono_s)
 
     def _awaits_a_writer(self, agenda: _Agenda, ruled_at_s: float, now: Now) -> str:
         if self._state.paused or not (isinstance(plan := agenda.plan, Plan) and plan.escalation):

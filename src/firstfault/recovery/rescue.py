@@ -143,6 +143,5 @@ def _lacks_replicas(state: JobState, plan: records.Plan | Hold | None, lost: set
     if is_put_off or state.job.policy.observe_only or not state.has_trained:
         return False
     if isinstance(plan, Hold):
-        others_go_on = state.job.policy.sit_out and leaves_survivors(state, lost)
-        return state.job.elastic and bool(lost) and not others_go_on
+        return state.job.elastic and bool(lost) and not leaves_survivors(state, lost)
     return plan is not None and plan.escalation == "below_min_replicas"
