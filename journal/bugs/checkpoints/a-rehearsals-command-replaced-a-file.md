@@ -18,4 +18,9 @@ then used up (torch-s9), and is now their own.
 **Where it fails.** A name that the program works out, as in `> ex$(echo port)`, is in no event, and nor is a write by native code.
 `test_a_rehearsal_puts_back_what_another_program_has_replaced` shows that, as an expected failure. A file over the budget is not kept.
 
+**What failed.** We ran commands under an overlay mount of the working folder, in a mount namespace of their own. That did spare a file
+whose name was worked out, and one of 300 MB that was edited in place, at the cost of a whole copy (0.3 s). But a mount below that folder
+was empty, so a data set there could not be read. Renaming an older folder failed with `EXDEV`. What was written to a log folder there was
+unseen outside, where the agents run. A file beside the folder was still replaced. We ran it only as root, and not under `run`.
+
 **Tests.** `test_a_file_that_a_command_names_is_not_lost` and the two after it.

@@ -19,4 +19,7 @@ too.
 indices with other contents, as under augmentation. `test_rows_that_the_script_has_shuffled_between_passes_are_resumed_or_refused` is an
 expected failure.
 
+We tried a refusal whenever the first item's contents differ. It refused those rows, and also a sound data set whose noise was set otherwise
+after the restart.
+
 **Tests.** `test_a_list_that_only_the_data_sets_code_names_is_resumed_in_its_order` and the test after it.

@@ -17,4 +17,9 @@ leaves that phase with no change, a restart goes back a checkpoint, and a rerun 
 **Left.** A rerun goes on if the earlier run never came to the phase's end, as after a power loss there. A script whose later lines
 change nothing then leaves the same folder and makes the same calls, which the two cases of the second test show up to that line.
 
+**What failed.** We refused a rerun that finds no note. The faulty script was then refused, and so was its sound twin, which had only died
+in lines that change nothing. We also let a rerun pass over the earlier job's checkpoint. It restarted until we ended it at the twelfth
+epoch, loading that checkpoint each time, since a restart's plan names the origin of the rerun's own lineage. To go further would change
+which checkpoints the folder lets a job pass over, and we did not try that.
+
 **Tests.** `test_a_restart_that_leaves_an_ended_phase_at_its_top_loses_no_line` and the two after it, of which the last is an expected failure.

@@ -31,6 +31,10 @@ earlier one did. Refusing at once would be wrong for a loop that then breaks. Th
 when twins next repeat a batch (`test_a_generator_that_walks_only_a_later_item_by_an_index_is_refused`, an expected failure).
 A [chain](a-chain-kept-a-part-in-hand.md) is now found.
 
+We tried a second run whenever a reader's numbers move in an attempt that takes no item. With one replica, that refused the walker. With two
+it came a step late, and the job exited 0. And it refused a generator that only gave a random batch of its own at one step, and lost no
+item.
+
 **What the fix broke.** An independent model tester found that one replica was refused for a generator with a counter and
 noise of its own (torch-p5). There, only sizes are now compared.
 

@@ -13,4 +13,8 @@ phases are shorter than a start.
 
 **Left.** An iterable source cannot make an item twice, and workers make theirs ahead under DDP too. Those keep the old item.
 
+**What failed.** We dropped such an item, and had the stream come to its place again as a new process would. A source with a cursor of its
+own went on rightly. One that reads an iterator which it cannot open again was refused, though it is sound. The expected failure still
+failed, since its setting is in a closure, where no change is seen.
+
 **Test.** `test_an_item_that_did_not_count_is_made_again_under_the_next_phases_settings`, whose iterable case is an expected failure.

@@ -10,4 +10,7 @@
 added its draws as noise, and the other chose its samples by them, which is sound. Both were refused. Their items and their generators'
 states are equal at every step, so the exception stays.
 
+We ran that pair again as whole jobs of two replicas, with `x[:4] + randn(generator=g)` and with `x[randperm(64, generator=g)[:4]]`. Both
+exited 1, with the same refusal.
+
 **Test.** `test_the_same_items_are_noticed_beside_a_generator_of_noise`, an expected failure.
