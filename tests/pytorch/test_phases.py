@@ -97,18 +97,21 @@ def test_a_restart_that_is_given_no_phase_loses_no_line(job, tmp_path):
     assert (done.status, (tmp_path / "export").read_text()) == (0, "1")
 
 
+ANEW = pytest.param(True, 1, marks=pytest.mark.xfail(strict=True, reason="both are built there"))
+
+
 @pytest.mark.job
-@pytest.mark.parametrize(("each_phase", "count"), [(True, 1), (False, 3)])
+@pytest.mark.parametrize(("each_phase", "count"), [ANEW, (False, 3)])
 def test_only_a_scheduler_that_outlasts_a_left_out_phase_gets_its_count(job, each_phase, count):
     text = f"""
         class Ramp:
             def __init__(self):
                 self.optimizer, self.count = optimizer, 0
         job.track(model, optimizer)
-        ramp = None if {each_phase} else Ramp()
+        ramp = None
         for total in job.phases(range(2, int(sys.argv[1]))):
             if job.step < total:
-                ramp = Ramp() if {each_phase} else ramp
+                ramp = Ramp() if {each_phase} or not ramp else ramp
                 for step in job.steps(total, manual=True):
                     with step:
                         train(step, count=ramp.count + 1)

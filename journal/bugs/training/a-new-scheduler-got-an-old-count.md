@@ -7,8 +7,8 @@
 
 **Cause.** The checkpoint's counts went to whatever scheduler of that class there was at the first loop.
 
-**Fix.** They go to those that exist as the job's phase ends.
+**What failed.** We gave them only to those that exist as the job's phase ends, which mended that script. An independent model tester then
+wrote `schedule = schedule or WarmUp(optimizer)` in the same place, and that one began again at 0 (torch-u7). A new process sees the same in
+both: no scheduler until the later phase opens, and then a new one. So that is undone.
 
-**Cost.** Such a script that builds one scheduler for several phases, but only in a phase that it does not leave out, now starts it afresh.
-
-**Tests.** `test_only_a_scheduler_that_outlasts_a_left_out_phase_gets_its_count`.
+**Test.** `test_only_a_scheduler_that_outlasts_a_left_out_phase_gets_its_count` has both scripts. The first is an expected failure.

@@ -54,7 +54,6 @@ class Start:
         self._names = (f"start {number}" for number in count())  # for what its ranks agree on
         self._loaded: bytes | None = None  # a digest of the state as the checkpoint gave it
         self._fits = self.has_checkpoint = self.is_rerun = self._lacks_a_loop = False
-        self._has_closed = False  # the job's phase, without its loop
         self._has_run_on = False  # the lines after the job's loop have changed state, without it
         self._own_misfit = ""
         self.warm_up: WarmUp | None = None
@@ -186,14 +185,10 @@ class Start:
         before, self._at_phase, course = self._at_phase, b"", self._point.course
         if not before:
             return True
-        is_as_loaded, setup = before == self._digest(), self._point.state.setup
-        setup.find_schedulers()  # those that a later phase builds have no count to go on from
-        setup.restore_the_rest()
-        self._has_closed = True
-        if is_as_loaded:  # so the lines after the loop change nothing, or have not run
+        if before == self._digest():  # so the lines after the loop change nothing, or have not run
             if not self._fits:  # as its loop would have, or the next would undo its own opening
                 self._read(partial(self._read_if_it_fits, is_final=True))
-                self._point.on_load()
+                self._load_again()  # which notes the counts of schedulers that are yet to be built
             if course.is_closed or course.ending not in ("total", "asked"):
                 return True
             changes = self._checkpoints.next_after_origin(LINES)
@@ -308,7 +303,7 @@ class Start:
         """Unless it has gone on to a later loop, whose lines have run for the first time."""
         point = self._point
         if self._fits and not is_again:
-            return None if self._has_closed else point.state.setup.restore_the_rest()
+            return point.state.setup.restore_the_rest()
         if self._has_run_on and not is_again:
             raise RefusalError(
                 "the script left out the loop that the checkpoint ends, and ran the lines after it "

@@ -131,8 +131,8 @@ class Totals:
         self._sum_at_first = callers.running_total(frame)
 
     def between_loops(self, step: int) -> int:
-        """For `job.step`. A plain `int` where that will do, since `torch.load` takes no other."""
-        return ResumedStep(step) if self._skipped and not self._adder else step
+        """For `job.step`."""
+        return ResumedStep(step) if self._skipped else step
 
     def first(self, course: Course, total: int, step: int, is_rerun: bool) -> int:
         """Of the loop that the job is in. `step` is what `job.step` has given."""
