@@ -60,6 +60,19 @@ def test_a_stop_asks_no_replica_to_save_while_a_slow_step_may_yet_end(is_paused)
     assert (site.state.rescue_step, site.state.ended) == (40, "stopped")
 
 
+@pytest.mark.parametrize("moving", [True, False])
+def test_a_stop_kills_no_ranks_that_train_on_under_an_old_record(moving):
+    site = Site.training(spares=0)
+    site.stop()
+    site.start(min_replicas=3, timing=replace(site.job.timing, collective_timeout_s=20))
+    site.load(0, 1, 2)
+    site._duty = lambda *each: replace(Site._duty(site, *each), step=40, moving=moving)
+    site.post("h2")
+    site.wait(25)
+    site.ask(records.StopJob())
+    assert (site.state.running, site.state.rescue_step) == (moving, 0 if moving else 40)
+
+
 def test_a_stop_has_the_survivors_save_though_plans_are_paused():
     site = Site.training(spares=0)
     site.stop()

@@ -19,7 +19,7 @@ from firstfault.records import Closing, Plan, Record
 from firstfault.recovery.closings import narrowed
 from firstfault.recovery.holds import Holds, end_that_is_out
 from firstfault.recovery.planner import Planner, leaves_survivors
-from firstfault.recovery.rescue import Rescues
+from firstfault.recovery.rescue import Rescues, is_only_a_record
 from firstfault.recovery.retries import Hold
 from firstfault.recovery.sanctions import has_record, is_away
 from firstfault.recovery.state import JobState
@@ -203,18 +203,26 @@ class Incidents:
         if isinstance(plan, Plan):
             return records.Replan(plan)
         is_to_end = state.view.stopping and isinstance(agenda.plan, Hold)
-        if is_to_end and (self._bars_a_vote(agenda) or self._hangs_with_all_saved(agenda, now)):
+        if is_to_end and (
+            self._bars_a_vote(agenda, now) or self._hangs_with_all_saved(agenda, now)
+        ):
             return records.End("stopped", agenda.supply.checkpoint)
         self.waiting_for, self.blocked = plan.reason, plan
         return None if state.paused else Planner(state, agenda.supply, agenda.due).suspects_needed()
 
-    def _bars_a_vote(self, agenda: _Agenda) -> bool:
+    def _bars_a_vote(self, agenda: _Agenda, now: Now) -> bool:
         """Whether no rank can stop and save, since a replica that is lost cannot sit out.
 
         If it was lost only after the stop, the vote may have passed, and a save be under way.
         """
         state, supply = self._state, agenda.supply
-        stuck = (state.replicas_of(each) for n, each in agenda.due.items() if n in supply.timed_out)
+        still_s = now.mono_s - self._roster.motion.moving_at_s
+        stuck = (
+            state.replicas_of(each)
+            for n, each in agenda.due.items()
+            if n in supply.timed_out  # which a record does by its age, though its ranks train on
+            if still_s >= self._roster.timing.collective_timeout_s or not is_only_a_record(each)
+        )
         lost = set(filter(state.view.trains, set(supply.dead).union(*stuck)))
         if not lost or (state.job.policy.sit_out and leaves_survivors(state, lost)):
             return False

@@ -78,9 +78,9 @@ class Rescues:
         self._stops_s = {view.lineage: self._stops_s.get(view.lineage, now_s)}
         limit_s = max(timing.stall_limit_s, STEPS_TO_VOTE * motion.step_s(timing))
         return (
-            all(finding.trouble == "broken" for each in verdicts for finding in each.findings)
-            and not (supply.timed_out or any(map(view.trains, supply.dead)))
-            and now_s - motion.moving_at_s < timing.stall_limit_s
+            all(map(is_only_a_record, verdicts))
+            and not any(map(view.trains, supply.dead))
+            and now_s - motion.moving_at_s < min(timing.stall_limit_s, timing.collective_timeout_s)
             and now_s - self._stops_s[view.lineage] < limit_s
         )
 
@@ -135,6 +135,11 @@ class Rescues:
             > max(asked_for_s, SHORTEST_OUTAGE_S)
             and not roster.overheard_duty(host, replica, state, now_s)
         )
+
+
+def is_only_a_record(verdict: Verdict) -> bool:
+    """Whether its hosts' ranks may be sound."""
+    return all(finding.trouble == "broken" for finding in verdict.findings)
 
 
 def _lacks_replicas(state: JobState, plan: records.Plan | Hold | None, lost: set[int]) -> bool:
