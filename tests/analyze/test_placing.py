@@ -76,6 +76,19 @@ def test_an_agents_mark_shows_where_the_last_job_began(tmp_path, first_epoch, ra
     assert len([*folder.rglob("*.began")]) == 3
 
 
+def test_the_last_of_two_runs_is_judged_though_the_first_had_restarted(tmp_path):
+    files = {
+        f"{run}/agents/h{rank}/logs/rank-{rank}-g{generation}.log": (
+            raised("KeyError: 1", rank) if rank == culprit else reset(rank)
+        )
+        for run, generation, culprit in (("b", 1, 1), ("a", 0, 0))
+        for rank in (0, 1)
+    }
+    for logs_folder in saved(tmp_path, files).glob("*/agents/*/logs"):
+        mark_the_job(logs_folder, View(ledger=15 if logs_folder.parts[-4] == "b" else 16))
+    assert analyze(tmp_path).verdict.ranks == (0,)
+
+
 def test_a_node_whose_clock_is_slow_keeps_its_logs_in_a_folder_that_jobs_share(tmp_path):
     def node(job, rank, at, culprit):
         ended = raised("KeyError: 1", rank) if rank == culprit else reset(rank)

@@ -15,6 +15,6 @@ the newest one's step.
 another's restart. The fix needs logged steps.
 
 **With no steps,** the logs cannot tell it from a replica that trained on. But the agent knows, so it now leaves an empty file among its logs,
-whose name has the generation in which its latest job began. Every earlier generation is left out. If the marks are of two ledgers, which each count from 0,
-none is used. Folders from earlier releases have no mark, and still need steps.
+whose name has the generation in which its latest job began. Every earlier generation is left out. So is each folder whose mark is of an earlier ledger. We had first
+used no mark in that case, and an independent model tester (tools-u7) had the earlier of two runs under one `--log-dir` judged. Folders from earlier releases have no mark, and still need steps.
 `test_an_agents_mark_shows_where_the_last_job_began` was seen to fail without it, and takes its marks from the launcher's own code.

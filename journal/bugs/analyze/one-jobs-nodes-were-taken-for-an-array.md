@@ -6,10 +6,11 @@
 
 **Cause.** A rank that spoke in two files was taken to show two runs. A restart passes a rank from one node to another too.
 
-**Fix.** The files are runs only if one rank speaks in over two thirds of them, which two nodes that swap their ranks also pass.
-So they are not if their dates overlap, and each names one host at most and steps on after an error.
+**Fix.** They are one job's nodes if no file names two hosts, and one that shows a restart overlaps another in time.
 
 **A wrong first try** merged all tasks whose dates overlap. An independent model tester (tools-u3) showed a sweep's error put on another task's host:
 `test_an_arrays_tasks_that_ran_side_by_side_are_runs_of_their_own`.
+
+A second asked that a rank speak in over two thirds of the files, and that both files show the restart. The same tester broke each half (tools-u6, tools-u5).
 
 **Test.** `test_a_restart_that_moves_ranks_makes_no_array_of_one_jobs_nodes`, seen to fail without the fix, and tools-t1.

@@ -17,7 +17,9 @@ from firstfault.evidence.logs.stamps import CLOCK_SLACK_S, ZONES_APART_S, Stamp
 RUNS_APART_S = 600
 
 _LAUNCH = re.compile(r"_[a-z\d_]{8}/attempt_\d")
-_JOB_MARK = re.compile(r"(?:^|/)job-(?P<ledger>[\da-f]+)-g(?P<generation>\d{1,9})\.began$")
+_JOB_MARK = re.compile(
+    r"^(?P<folder>.*/|)job-(?P<ledger>[\da-f]+)-g(?P<generation>\d{1,9})\.began$"
+)
 _PREVIOUS = re.compile(r"(?<![a-z])prev(?:ious)?(?![a-z])")
 _DIGITS = re.compile(r"\d+")
 _OF_A_START = ("launched", "started", "progress", "launcher_summary")
@@ -124,19 +126,19 @@ def _are_runs(tasks: list[Log]) -> bool:
         for rank in {note.who.rank for note in log.notes}:
             if rank is not None:
                 homes[rank].add(log.named["of_array"])
-    most = max(map(len, homes.values()), default=0)
-    if most < 2 or 3 * most <= 2 * len(set().union(*homes.values())):
+    if all(len(names) < 2 for names in homes.values()):
         return False
-    last = max(tasks, key=lambda log: int(log.named["of_array"]))
-    others = (log for log in tasks if log.named["of_array"] != last.named["of_array"])
-    beside = (log for log in others if _overlap(log, last))  # as a sweep's tasks are too
-    return not (_is_a_restarted_nodes(last) and any(map(_is_a_restarted_nodes, beside)))
+    restarted = [log for log in tasks if log.earlier_runs_end or _went_on(log)][:1]
+    ran_beside = (_overlap(log, x) for x in restarted for log in tasks if log is not x)
+    has_hosts = any(len({note.who.host for note in log.notes} - {""}) > 1 for log in tasks)
+    return has_hosts or not any(ran_beside)
 
 
-def _is_a_restarted_nodes(log: Log) -> bool:
-    hosts = {note.who.host for note in log.notes} - {""}
-    went_on = any(note.steps_after for note in log.notes if note.reading.role != "benign")
-    return len(hosts) < 2 and went_on
+def _went_on(log: Log) -> bool:
+    failed = min((x.last for x in log.notes if x.reading.role != "benign"), default=inf)
+    return any(
+        x.last > failed for x in log.notes if x.reading.kind in ("launched", "started", "progress")
+    )
 
 
 def _overlap(one: Log, other: Log) -> bool:
@@ -146,13 +148,18 @@ def _overlap(one: Log, other: Log) -> bool:
 
 
 def _keep_generations_of_one_job(collected: Collected) -> None:
-    """Each agent marks the generation in which its latest job began. A new ledger counts anew."""
+    """Each agent marks where its latest job began. A ledger's id is the time at which it did."""
     marks = filter(None, (_JOB_MARK.search(each.path) for each in collected.skipped))
-    begun = {(mark["ledger"], int(mark["generation"])) for mark in marks}
-    if len(dict(begun)) == 1:
-        _, first = max(begun)
-        logs = (log for log in collected.logs if "generation" in log.named)
-        _leave_out(collected, {log.path for log in logs if int(log.named["generation"]) < first})
+    begun = {mark["folder"]: (int(mark["ledger"], 16), int(mark["generation"])) for mark in marks}
+    ledger, first = max(begun.values(), default=(0, 0))
+    earlier = {
+        log.path
+        for log in collected.logs
+        if "generation" in log.named
+        if int(log.named["generation"]) < first
+        or begun.get(log.path.rpartition("rank-")[0], (ledger, first))[0] < ledger
+    }
+    _leave_out(collected, earlier)
 
 
 def _keep_latest_generations(collected: Collected) -> None:
