@@ -19,3 +19,13 @@ coordinators.
 written meanwhile. A full disk fails no print, so this does not end the job either.
 
 **Test.** `tests/ledger/test_growth.py` has an expected failure for each.
+
+## Attempts
+
+None of these was kept.
+
+| What we ran | Result |
+|---|---|
+| Delete each volume once both snapshots cover it, and start from the last volume | With 12,000 records on three real coordinators, one with an empty disk never caught up (`test_a_long_ledger_is_trimmed_*`). Snapshots would have to travel between coordinators and outlast a change of code |
+| Prune by count with no coordinator, sparing the last checkpoint that the writer knows to be recorded | The expected failure passes, and three tests of `tests/rank/test_folder.py` fail. In one, a restart cannot load what its plan names, since a replaced writer has deleted it. In another it loads the wrong step |
+| Drain a log, check that it has not grown, and truncate it (a model of the follower, beside a real writer) | No line of 800 was lost at 100 a second. At 10,000 a second, 279 of 80,000 were, in 1,830 truncations |

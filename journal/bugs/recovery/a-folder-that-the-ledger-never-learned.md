@@ -16,3 +16,12 @@ job's file would close this, and is a new setting.
 
 **Test.** `test_a_checkpoint_is_loaded_though_the_jobs_first_step_was_never_heard_of` in `tests/decider/test_writers.py`, seen to fail without
 the fix. The rest is its expected failure.
+
+**An attempt.** If the ledger knew neither the folder nor a checkpoint, we had the plan let its ranks load the latest that its writers had left. On real processes:
+
+| The hosts that were never heard | As it is | The attempt |
+|---|---|---|
+| Lose power, having saved step 60 (core-q7) | Step 0 is loaded | Step 60 is loaded |
+| Are only cut off, are evicted at about step 20, and train on | Step 0 is loaded | Step 60 is loaded, which replaced ranks trained after the plan |
+
+The second breaks the fence, so it was not kept.

@@ -19,3 +19,5 @@ host had died just before the plan, when it must be named.
 `test_nor_is_one_that_is_switched_off_just_as_they_do` pass. In virtual time, a host that was switched off with all coordinators 0.05 to 4 s after the plan
 got no verdict, and one that died just before the plan was still named. It adds an entry to each swap, which changed five of six
 transcripts. There was no time to run the tests on real processes with it.
+
+**An attempt.** We recorded that note after every plan, 1.25 s after its hosts were heard again. In virtual time, with the fault at 5 s, the spare and all coordinators then died together. At 6.6, 7.5 and 9 s the spare was no longer named, so the expected failure passed. At 5.3 and 6 s it still was. That narrows the window from the next record to about 1.5 s, and cannot close it. It costs each swap a record, which changed five of the decider's transcripts, and it was not kept.

@@ -15,3 +15,12 @@ failure, and `test_one_step_with_a_joiner_*` in `tests/policy/test_rescue.py`, w
 
 **What stays.** If the last twin dies before any step with the joiner is heard of, and the joiner has neither agent nor stand-in, a joiner
 with the whole state and one with half of it leave the same evidence. Counting on it could leave the job waiting for ever.
+
+**An attempt.** We had the planner count on any admitted joiner. In virtual time, with the real agent and driver, its agent and stand-in died at its admission and stayed away for 20 s. Its last twin died at six moments of the next 4 s.
+
+| The twin dies | As it is | The attempt |
+|---|---|---|
+| Once the joiner has the state (3 runs) | A full restart, and step 1 after 7 s | A partial plan, and step 7 after 3.8 s |
+| Before that (3 runs) | A full restart, and step 1 after 7, 7 and 27 s | A partial plan, then a full restart for `no_root`, and step 1 after 25 to 27 s |
+
+So the job did not wait for ever, as we had feared, and the steps were saved where they could be. But in the other runs one fault restarted a replica twice, the second time with no root, and the checker failed each of them. It was not kept. Holding the plan until the joiner is heard, for a limited time, is untried.

@@ -25,3 +25,13 @@ processes. `tests/rank/test_rescue.py` has the sum that is given up: our first t
 **Cost.** Such a restart waits for the save. If that fails, it waits as long as the work at stake took, up to the time-out.
 
 **What stays.** A model whose passes change its weights cannot be saved in the middle of a step, whether its replica is in or out.
+
+**Two attempts at that.** A script added 1 to a weight in each pass, so the weight should equal the step. On real processes, one of two needed replicas was killed at about step 30.
+
+| Code | The job goes on at step | The weight then |
+|---|---|---|
+| As it is | 1 | 1 |
+| Save all the same | 33 | 34, which is wrong |
+| Copy such weights at the top of each step, and save the copies | 31 | 31 |
+
+The second worked in that one run, and is not in the product. It copies each such weight in every step, and the usual one is a large embedding with `max_norm`. It swaps a parameter's data for the save, which we did not try with sharded weights or on a GPU. It is the fix to take up.

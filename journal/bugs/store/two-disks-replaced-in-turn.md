@@ -20,3 +20,13 @@ What can be done is to never call the first disk sound too soon. `/healthz` and 
 
 **Test.** `test_two_disks_of_three_are_replaced_in_turn_and_no_batch_is_lost` in `tests/store/test_repair.py`. In its expected failure all three
 disks are empty after the second wipe, whichever batches had been acknowledged.
+
+**An attempt.** We had each agent keep its last 1,024 acknowledged batches in memory, and send them again on every new connection. On real processes, with c2 down, a host logged 50 lines, and the disks of c0 and c1 were then wiped together.
+
+| Code | Lines read back |
+|---|---|
+| As it is | 0 of 50 |
+| The attempt | 50 of 50 |
+| The attempt, with that host's agent restarted meanwhile | 0 of 50 |
+
+It was not kept. It helps only while the agent lives, and the lines that matter most are those of a host that dies. Keeping them on its disk would still lose them with the host, and would be a fourth store.

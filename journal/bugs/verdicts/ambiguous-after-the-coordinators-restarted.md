@@ -19,3 +19,5 @@ coordinator that was paused leaves its pause out of the count, with the same res
 
 **What is left.** If the replica has not sat out, no view has shown that the waiter is alive, and the verdict is still ambiguous.
 [A dead GPU in the waiter leaves the same reports](what-agents-cannot-tell-apart.md).
+
+**A lead that we could not show.** The gap counts for the rest of a silence, so by reading, a waiter that really was stuck first may drop out of the suspects. We ran 24 pairs of a hang and a later silence, with and without a pause of the coordinators, and each pair gave the same verdicts. None reached that rule, since the simulator's hung rank was never the waiter.
