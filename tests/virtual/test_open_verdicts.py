@@ -85,6 +85,11 @@ LATE = {
         fault("nic_down", "h3", at_s=10.0, for_s=43),
         {"job": {"tp": 2, "pp": 1, "dp": 2, "ranks_per_host": 1}, "policy": {"sit_out": False}, "duration_s": 66},
     ),
+    "a GPU dies with no record, and half a minute later its own port does": (
+        fault("gpu_fatal", "h0", at_s=6.1, report_delay_s=300),
+        fault("nic_down", "h0", at_s=35.0),
+        {"job": {"tp": 1, "pp": 2, "dp": 4, "ranks_per_host": 2, "layout": "stage_major"}, "duration_s": 70},
+    ),
 }  # fmt: skip
 
 

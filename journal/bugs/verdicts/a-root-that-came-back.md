@@ -22,6 +22,10 @@ stays, since a job can be held for long after a release.
 --paused`. A cut's end was forgotten if a handshake got through before a ping did, since the probe then looked like one of a stalled
 agent. Such a probe is now recovering too, if its target's kernel had been away for over 3.5 s. Any recovering path gives TCP its time.
 
+**What stays.** `long_hold.py freeze --paused` passed once for us after that, and rolled back in one of a tester's two runs. The woken
+host moves, so its verdict closes, and then no probe may say that the path is recovering. We did not trace why. It takes a time-out under
+40 s. Giving every elastic job's older wait that time is left to try.
+
 **Test.** `test_a_long_held_job_loses_no_step_when_its_host_returns`, `test_nor_while_tcp_may_still_back_off_from_a_cut_that_began_the_wait`,
 the last in `tests/agent/test_probes.py`, and `core/long_hold.py`.
 
