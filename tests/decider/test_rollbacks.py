@@ -8,7 +8,7 @@ from firstfault.attribution.verdict import Finding
 from firstfault.evidence.positions import Probe
 from firstfault.recovery.requests import Refused
 from firstfault.recovery.retries import MAX_FAILED_STARTS
-from firstfault.wire.messages import Unheard
+from firstfault.wire.messages import Overheard, Unheard
 from tests.decider.site import Site
 from tests.recovery.test_any_order import verdict_of
 
@@ -477,8 +477,9 @@ def test_that_save_is_awaited_only_if_its_agent_or_a_stand_in_speaks_in_time(is_
     site._beat = lambda host: replace(Site._beat(site, host), checkpoint=None)  # it saves slowly
     site.lose_agent("h5")
     site.wait(2)
-    if not is_dead:
-        site._decider._roster.overheard_duty = lambda *_: site._duty(2, False)
+    if not is_dead:  # its stand-in speaks once, and is then cut off too
+        told = (Overheard(host="h5", duties=(site._duty(2, False),), age_s=0.0),)
+        site._decider.on_heartbeat("h4", replace(site._beat("h4"), overheard=told), site._now())
     site.break_gpu("h0", "h2")
     assert site.state.view.rescuer == 2
     site.wait(4)

@@ -362,6 +362,11 @@ class Roster:
         is_best = now_s - at_s <= self.patience_s < self.silent_s(host, now_s)
         return _part_in(replica, duties, state) if is_best else None
 
+    def was_overheard(self, host: str) -> bool:
+        """Whether it or its stand-in has told a prober anything since it fell silent."""
+        _, at_s = self._overheard.get(host, ((), -inf))
+        return at_s - self._heard_at_s[host] > self.patience_s
+
     def is_ready_spare(self, host: str, state: Recorded, job: Job, now_s: float) -> bool:
         """Whether its own fresh word, here or at another coordinator, is that it can run `job`."""
         if self._is_fresh(host, now_s):

@@ -104,7 +104,7 @@ class Rescues:
             elif roster.may_be_heard_elsewhere(host, now_s):
                 continue
             elif is_asked:
-                if self._was_asked_in_vain(host, replica, now_s):
+                if self._was_asked_in_vain(host, now_s):
                     return 0
                 continue
             else:
@@ -124,8 +124,8 @@ class Rescues:
             return assumed if is_asked else max(steps, default=assumed)
         return 0 if len(steps) > 1 else max(steps, default=assumed)
 
-    def _was_asked_in_vain(self, host: str, replica: int, now_s: float) -> bool:
-        """Whether it was unheard by the request, and no stand-in speaks for it by now."""
+    def _was_asked_in_vain(self, host: str, now_s: float) -> bool:
+        """Whether it was unheard by the request, and no stand-in has spoken for it since."""
         state, roster = self._state, self._roster
         asked_for_s = now_s - min(self._since_s.values(), default=-inf)
         return (
@@ -133,7 +133,7 @@ class Rescues:
             and roster.beats[host].slot < state.rescue_asked
             and roster.silent_s(host, now_s) - roster.patience_s
             > max(asked_for_s, SHORTEST_OUTAGE_S)
-            and not roster.overheard_duty(host, replica, state, now_s)
+            and not roster.was_overheard(host)
         )
 
 
