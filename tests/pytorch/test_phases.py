@@ -97,6 +97,17 @@ def test_a_restart_that_is_given_no_phase_loses_no_line(job, tmp_path):
     assert (done.status, (tmp_path / "export").read_text()) == (0, "1")
 
 
+@pytest.mark.job
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a misfit is loaded again")
+def test_on_load_is_called_alike_in_stages_of_which_one_has_added_a_group(job):
+    text = ADDS_A_GROUP.replace("BEFORE", "1").replace("AFTER", "1")
+    text = text.replace("total == 1", "total == job.stage")
+    text = text.replace("1.0))", "1.0), on_load=lambda: note(loaded=job.stage))")
+    job(text, 2, flags=["--pp=2"])
+    loads = [note.get("loaded") for note in job(text, 3, flags=["--pp=2"]).notes]
+    assert loads.count(0) == loads.count(1)
+
+
 ANEW = pytest.param(True, 1, marks=pytest.mark.xfail(strict=True, reason="both are built there"))
 
 
