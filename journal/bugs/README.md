@@ -14,6 +14,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A time-out that two threads saw lost its operation, and no verdict came](agent/a-failure-that-was-seen-twice.md)
 - [A fault during a restore was forgotten](agent/a-fault-during-a-restore-was-forgotten.md)
 - [A disk that had been full made an old Xid convict again](agent/a-full-disk-lost-a-bookmark.md)
+- [A gauge was remembered through a reboot](agent/a-gauge-was-remembered-through-a-reboot.md)
 - [A GPU that died between a reboot and the agent's start was not seen](agent/a-gpu-that-died-at-boot.md)
 - [A hang beside a busy thread](agent/a-hang-beside-a-busy-thread.md)
 - [A healed path could be named while its target's agent was late](agent/a-healed-path-and-a-late-agent.md)
@@ -21,6 +22,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A log line on a full disk ended the process](agent/a-log-line-ended-the-process.md)
 - [A log that was rotated into a subfolder, or packed by xz or bzip2, was not read](agent/a-log-rotated-into-a-subfolder.md)
 - [A log that was rotated out of its folder is not read](agent/a-log-rotated-out-of-its-folder.md)
+- [A monitor's zone made a new record look old](agent/a-monitors-zone-aged-its-record.md)
 - [A sound replica sits out under a new agent](agent/a-new-agent-in-a-shared-pause.md)
 - [A new ledger gave a broken host a place](agent/a-new-ledger-forgot-a-broken-host.md)
 - [A loading rank's dead GPU stayed only noted](agent/a-noted-record-was-not-weighed-again.md)
@@ -58,15 +60,19 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [An agent's old pause was blamed for a later failure](agent/an-old-pause-under-an-unchanged-script.md)
 - [An old waiter could write a new rank's status](agent/an-old-waiter-could-write-a-new-ranks-status.md)
 - [An old log that somebody unpacked quarantined a sound host](agent/an-unpacked-log-was-read-as-new.md)
+- [A second fatal Xid was ignored if an unproven one lay between](agent/an-unproven-xid-hid-a-second-fault.md)
 - [An unsynced memory replaced a synced one](agent/an-unsynced-memory-replaced-a-synced-one.md)
 - [A second fatal Xid was ignored if another hardware Xid lay between](agent/an-xid-gauge-that-came-back.md)
 - [A second fatal Xid was ignored if a harmless one lay between](agent/an-xid-gauge-that-moved-on.md)
+- [Another host's log passed for a rotated file](agent/another-hosts-log-passed-for-a-rotated-one.md)
 - [Another spelling of a path lost the ranks](agent/another-spelling-lost-the-ranks.md)
 - [Another thread's wait was taken for the rank's](agent/another-threads-wait-was-the-ranks.md)
 - [dcgm-exporter's gauges missed new faults and repeated old ones](agent/gauges-that-show-a-fault-for-ever.md)
 - [An agent's restart forgot a dying rank's last words](agent/last-words-across-a-restart.md)
 - [A long section of over six hours failed its peers' calls](agent/long-section-over-six-hours.md)
 - [The library's own metric line killed a rank when the agent's disk was full](agent/metric-line-kills-rank.md)
+- [A released host was convicted again by a MIG instance's old gauge](agent/mig-instances-shared-a-gauge.md)
+- [Only NVIDIA's records outlasted a reboot](agent/only-nvidias-records-outlasted-a-reboot.md)
 - [A host's own name meant loopback](agent/own-name-on-loopback.md)
 - [`stop` left an observe-only job training](agent/stopping-an-observed-job.md)
 - [The code file was read once](agent/the-code-file-was-read-once.md)
@@ -83,6 +89,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [Gloo's dumps convicted a waiter](analyze/a-collective-that-gloo-gave-up.md)
 - [A collector's stamps lost the culprit](analyze/a-collectors-stamps.md)
 - [A crash read as a wrong order](analyze/a-crash-read-as-a-wrong-order.md)
+- [A culprit that left no line in the last start was no candidate](analyze/a-culprit-that-left-no-line-in-the-last-start.md)
 - [A host that raised was left out, since another claimed its ranks](analyze/a-culprit-whose-ranks-were-contested.md)
 - [A cut log looks like a dead host's](analyze/a-cut-log-looks-like-a-dead-hosts.md)
 - [A dead peer's victim was convicted](analyze/a-dead-peers-victim-was-convicted.md)
@@ -134,6 +141,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [Nodes count their attempts apart](analyze/nodes-count-their-attempts-apart.md)
 - [Nodes that share a log folder were dropped](analyze/nodes-that-share-a-log-dir-were-dropped.md)
 - [A host with no alibi was said not to be to blame](analyze/not-to-blame-with-no-alibi.md)
+- [One job's nodes were taken for an array's runs](analyze/one-jobs-nodes-were-taken-for-an-array.md)
 - [One report of another NCCL version named nobody](analyze/one-report-of-another-version.md)
 - [Ranks that moved between starts](analyze/ranks-that-moved-between-starts.md)
 - [RAS on the cut-off host blamed all the others](analyze/ras-asked-on-the-cut-off-host.md)
@@ -155,10 +163,13 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A lead that had sat out still led](checkpoints/a-lead-that-sat-out-still-led.md)
 - [A mended count lagged by a batch](checkpoints/a-mended-count-lagged.md)
 - [A run with no loop exported untrained weights](checkpoints/a-misfit-exported-untrained-weights.md)
+- [A paused rehearsal lost or moved a real run's newer file](checkpoints/a-paused-rehearsal-lost-a-newer-file.md)
 - [A plan named a checkpoint that its ranks passed over](checkpoints/a-plan-named-a-checkpoint-at-a-break.md)
 - [A rehearsal lost a file that was saved before `join`](checkpoints/a-rehearsal-missed-a-save-before-join.md)
 - [A rehearsal overwrote a real export](checkpoints/a-rehearsal-overwrote-an-export.md)
 - [A rehearsal put two files back into one](checkpoints/a-rehearsal-put-two-files-into-one.md)
+- [A rehearsal put back a file that it had unpacked itself](checkpoints/a-rehearsal-reverted-an-unpacked-file.md)
+- [A rehearsal left its weights under a real file's second name](checkpoints/a-rehearsal-skipped-a-second-name.md)
 - [A rehearsal took a newer real file for its own](checkpoints/a-rehearsal-took-a-newer-file-for-its-own.md)
 - [A rehearsal's command replaced a real file](checkpoints/a-rehearsals-command-replaced-a-file.md)
 - [After a restore, a job with an unmounted folder trained from step 0](checkpoints/a-restore-forgot-the-checkpoint.md)
@@ -251,6 +262,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A holder never rejoined if its ledger had had a `recover`](ledger/a-later-recover-had-the-lower-number.md)
 - [A list that was cut at the upgrade forked the ledger](ledger/a-list-cut-at-the-upgrade.md)
 - [A lone coordinator does not start over a hole in its ledger](ledger/a-lone-coordinator-with-a-hole.md)
+- [Decisions wait after a majority has restarted](ledger/a-majority-that-restarted-waits.md)
 - [A peer's message ended a coordinator](ledger/a-peers-message-ended-a-coordinator.md)
 - [A plain `recover` gave up acknowledged events](ledger/a-plain-recover-gave-up-bulk-events.md)
 - [A fatal record that bore a lost slot came too late](ledger/a-record-that-bore-a-lost-slot.md)
@@ -293,6 +305,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 ## Operator
 
 - [A burn-in of a new host exited 1, though it ran](operator/a-burn-in-of-a-new-host-exited-1.md)
+- [A job that was cancelled after it lost Slurm's first node never ended](operator/a-cancelled-job-with-no-first-node.md)
 - [After the ranks' command was changed, `status` only asked for spares](operator/a-changed-command-went-unmentioned.md)
 - [After a change of credentials, `run --config` never ended](operator/a-client-kept-the-old-authority.md)
 - [A clock that jumped changed a cost](operator/a-clock-that-jumped-changed-a-cost.md)
@@ -307,6 +320,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [`start --fresh` gave up checkpoints without asking](operator/a-fresh-start-asked-nothing.md)
 - [A frozen coordinator exported a quorum](operator/a-frozen-coordinator-exported-a-quorum.md)
 - [A frozen coordinator said that the job trains](operator/a-frozen-coordinator-said-training.md)
+- [A hold that had ended could get the job cancelled](operator/a-hold-that-had-ended-got-the-job-cancelled.md)
 - [A host's clock moved its errors to another incident](operator/a-hosts-clock-moved-its-errors.md)
 - [A host's clock that was set](operator/a-hosts-clock-that-was-set.md)
 - [A huge pool ended every agent](operator/a-huge-pool-ended-every-agent.md)
@@ -316,6 +330,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A lone coordinator refused a ledger that had been moved aside](operator/a-lone-ledger-moved-aside.md)
 - [A lone coordinator began a new ledger over a damaged one](operator/a-lone-ledger-with-no-start.md)
 - [A long hostlist did not fit a URL](operator/a-long-hostlist-did-not-fit-a-url.md)
+- [Every plain full restart called for attention](operator/a-needless-call-for-attention.md)
 - [A newcomer refused a member that its file lacked](operator/a-newcomer-refused-a-member.md)
 - [The page looped without drawing](operator/a-page-that-looped.md)
 - [A posted fatal record bore an old slot, and convicted nobody](operator/a-post-bore-an-old-slot.md)
@@ -329,6 +344,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [`why` called a quarantined host's old record unexplained](operator/a-retold-record-was-unexplained.md)
 - [A slow host that kept its place was charged too little](operator/a-slow-host-that-stayed-cost-too-little.md)
 - [A slow host was charged for whole steps](operator/a-slow-host-was-charged-whole-steps.md)
+- [Under a slow majority, train.sbatch asked for no checkpoint and `run` never began](operator/a-slow-majority-confirmed-no-status.md)
 - [A spare's fault explained other hosts' errors](operator/a-spare-explained-others-errors.md)
 - [A spare behind a dead path gave no reason for not being ready](operator/a-spare-that-was-not-ready-gave-no-reason.md)
 - [A coordinator with another history was believed](operator/a-stranger-was-believed.md)
@@ -349,6 +365,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A verdict's stages counted a wait for a quorum twice](operator/an-outage-was-counted-twice.md)
 - [An upgrade sent alarms that were long over](operator/an-upgrade-sent-old-alarms.md)
 - [Another coordinator's clock changed a cost](operator/another-coordinators-clock-changed-a-cost.md)
+- [A slow host with no verdict costs nothing](operator/costs-that-the-ledger-cannot-see.md)
 - [`doctor` checked nothing of a coordinator that was given by address](operator/doctor-did-not-know-its-machine.md)
 - [Doctor passed a coordinator that could not write](operator/doctor-passed-a-full-disk.md)
 - [`doctor` passed a host that every coordinator refused](operator/doctor-passed-a-refused-host.md)
@@ -411,6 +428,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [An unchanged script that was started on a dead host was held, beside a ready spare](recovery/a-job-begun-on-a-dead-host-was-held.md)
 - [A job finished while a joiner's script still ran](recovery/a-job-finished-under-a-joiner.md)
 - [A job finished without its lead's export](recovery/a-job-finished-without-its-lead.md)
+- [A survivor whose agent had just fallen silent was not asked to save](recovery/a-late-agent-skipped-the-rescue.md)
 - [A coordinator that was behind took its spares for lost](recovery/a-late-coordinator-lost-its-spares.md)
 - [A link that lost half of its packets was never named](recovery/a-link-that-lost-half-its-packets.md)
 - [An old gauge quarantined a released host again](recovery/a-lost-disk-forgot-a-released-gauge.md)
@@ -438,6 +456,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A fatal line that was read twice restarted a sound replica](recovery/a-reread-line-cost-a-swap.md)
 - [A restart loaded what replaced ranks saved after its plan](recovery/a-restart-loaded-a-zombies-checkpoint.md)
 - [A full restart parks a replica whose agent is down (open)](recovery/a-restart-parks-a-replica-with-no-agent.md)
+- [A full restart that was planned with no host heard passed over saved checkpoints](recovery/a-restart-that-heard-no-host.md)
 - [The job rolled back 27 ms after a plan that had mended nothing](recovery/a-rollback-after-a-plan-for-an-idle-replica.md)
 - [A save that was called off left the job stuck](recovery/a-save-that-was-called-off.md)
 - [A second eviction left the first undone](recovery/a-second-eviction-undid-the-first.md)
@@ -450,6 +469,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A slow health check restarted the whole job](recovery/a-slow-health-check-restarted-the-job.md)
 - [A host was drained for slow work, and then released as sound](recovery/a-slow-host-drained-and-then-released.md)
 - [A joiner that was slow to load the state never joined](recovery/a-slow-joiner-never-joined.md)
+- [One slow step ended an eviction's wait](recovery/a-slow-step-ended-an-evictions-wait.md)
 - [A coordinator that started from a snapshot differed from one that replayed](recovery/a-snapshot-forgot-the-wait-for-a-writer.md)
 - [A snapshot lacked the last sit-out](recovery/a-snapshot-lacked-the-last-sit-out.md)
 - [A spare that is cut off at its plan costs a second restart (open)](recovery/a-spare-cut-off-at-its-plan.md)
@@ -458,10 +478,13 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A spare that had only reconnected was passed over](recovery/a-spare-that-only-reconnected.md)
 - [A stall with no root rolled back past a replica that sat out](recovery/a-stall-with-no-root-was-not-rescued.md)
 - [A start was refused for want of spares while one was ready](recovery/a-start-left-out-added-spares.md)
+- [`stop` asked a replica to save, and no rank ran its last lines](recovery/a-stop-asked-for-a-needless-save.md)
 - [`stop` did not end a held job whose rank hung on a dead GPU](recovery/a-stop-beside-a-rank-on-a-dead-gpu.md)
+- [`stop` killed ranks that trained on under an old record](recovery/a-stop-killed-ranks-under-an-old-record.md)
 - [`stop` never ended an elastic job that was held](recovery/a-stop-never-ended-a-held-job.md)
 - [`stop` ended a job that no host had heard it for](recovery/a-stop-that-no-host-heard.md)
 - [`stop` under a pause threw away the survivors' steps](recovery/a-stop-under-a-pause-saved-nothing.md)
+- [The main job took a swapped host's return for a failure](recovery/a-swapped-host-served-as-a-spare.md)
 - [A pause that withdrew a save was told to only three agents](recovery/a-withdrawn-save-reached-three-agents.md)
 - [A coordinator that woke turned a waiting eviction into a rollback](recovery/a-woken-coordinator-ended-an-evictions-wait.md)
 - [A coordinator that woke placed a spare that had gone meanwhile](recovery/a-woken-coordinator-placed-a-lost-spare.md)
@@ -491,6 +514,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A job waited for ever for a replica that sat out](recovery/an-unheard-sitter-was-awaited-for-ever.md)
 - [A fenced host that nobody reached was never tested](recovery/an-unreachable-suspect-was-never-tested.md)
 - [An upgrade forgot a host's first outage](recovery/an-upgrade-forgot-a-first-outage.md)
+- [Restarts that were asked for used up `max_full_restarts`](recovery/asked-restarts-used-up-the-limit.md)
 - [A sound host failed because both its partners were behind one bad switch](recovery/both-partners-behind-one-bad-switch.md)
 - [Checkpoints that no agent saw were skipped, and then deleted](recovery/checkpoints-that-no-agent-saw.md)
 - [A host that kept losing the training network was never named as flaky](recovery/cuts-that-never-counted.md)
@@ -499,6 +523,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [The job rolled back past a joiner that had trained for under four steps](recovery/four-steps-to-prove-a-joiner.md)
 - [Frames had changed under one version](recovery/frames-changed-under-one-version.md)
 - [Idle spares outvoted most of a job](recovery/idle-spares-outvoted-the-job.md)
+- [Nobody looked for the checkpoint of a replica that was asked to save](recovery/nobody-looked-for-a-rescuers-checkpoint.md)
 - [The same four sit-outs convicted a host twice](recovery/old-sit-outs-convicted-twice.md)
 - [A coordinator planned from its own hearing, against the majority's](recovery/one-deaf-ear.md)
 - [One rank with more work got its host and every spare quarantined](recovery/one-heavy-rank-used-up-the-spares.md)
@@ -526,6 +551,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A restart for too few replicas rolled back past one that sat out](recovery/too-few-replicas-and-no-rescue.md)
 - [`status` said that a restarting job was training](recovery/training-at-the-end-of-a-restart.md)
 - [Two held verdicts on one host filled the ledger, and nobody was tested](recovery/two-held-verdicts-took-turns.md)
+- [Two more stops that did not end](recovery/two-more-stops-that-did-not-end.md)
 - [Hosts that failed their health check got places](recovery/unhealthy-hosts-with-places.md)
 
 ## Store
@@ -573,6 +599,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A buffer in no `state_dict` that was changed through `.data` drifted between twins](training/a-buffer-changed-through-data.md)
 - [A buffer that is None between steps turned a kill into the job's end](training/a-buffer-that-is-none-between-steps.md)
 - [An error that the script had caught broke a resume](training/a-caught-error-broke-a-resume.md)
+- [An `itertools.chain` kept a part of an item in hand](training/a-chain-kept-a-part-in-hand.md)
 - [A changed stride looks like a skipped item](training/a-changed-stride-looks-like-a-skip.md)
 - [A flat sum that the script had cleared came back after a resume](training/a-cleared-flat-sum-came-back.md)
 - [A curriculum's setting started a pass again](training/a-curriculum-started-a-pass-again.md)
@@ -581,9 +608,11 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [An early stop by an attribute, a NumPy flag or an `Enum` was trained past](training/a-flag-of-another-kind-trains-on.md)
 - [A scheduler that was frozen, or counted in a tensor, was not restored](training/a-frozen-scheduler-was-not-found.md)
 - [A generator that keeps a batch in hand loses it in a fault](training/a-generator-with-a-batch-in-hand.md)
+- [An order that was shuffled in place was lost in two more ways](training/a-global-list-was-shuffled-in-place.md)
 - [Passes that write gradients by address trained nothing](training/a-graphs-gradients-were-cut-loose.md)
 - [A slow name server held every twin as NCCL's group formed](training/a-group-waited-for-name-servers.md)
 - [A test of `job.step` skipped a phase's last lines](training/a-guard-skipped-a-phases-last-lines.md)
+- [A process that joined at a loop's end read its warm-up's metrics](training/a-joiner-read-its-warm-ups-metrics.md)
 - [A kept `job.step` hides a raised total](training/a-kept-step-hides-a-raised-total.md)
 - [A rehearsal that ended late could destroy a newer real file](training/a-late-rehearsal-put-back-an-old-file.md)
 - [A later pass had another order in a new process](training/a-later-pass-had-another-order.md)
@@ -598,16 +627,19 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A `StatefulDataLoader` skipped or repeated samples after a pause](training/a-loader-moved-in-a-pause.md)
 - [A loader's complaint dropped a rank's output](training/a-loaders-complaint-dropped-a-ranks-output.md)
 - [A lone replica got no second try after an epoch's end](training/a-lone-replica-got-no-second-try.md)
+- [A look at a stream's loader moved its saved place](training/a-look-at-a-loader-moved-its-state.md)
 - [A replica that had lost a patrol had its errors applied until its swap](training/a-loser-went-untested.md)
 - [A step that makes up had a new batch's number](training/a-make-up-read-another-batch.md)
 - [A process that missed a `break` does not run the lines after the loop](training/a-missed-break-ends-a-process.md)
 - [An early stop by a list or a `NamedTuple` was trained past](training/a-missed-break-on-a-list.md)
 - [Deleting an export's folder killed the deputy](training/a-moved-export-killed-the-deputy.md)
+- [A later phase's scheduler got the last phase's count](training/a-new-scheduler-got-an-old-count.md)
 - [torchdata's `nodes.Loader` started again after a restart](training/a-nodes-loader-started-again.md)
 - [Deleting an earlier run's steps lost own state and shared metrics](training/a-parent-lacked-what-came-late.md)
 - [A part of an item was kept in hand](training/a-part-of-an-item-was-kept-in-hand.md)
 - [A phase that was passed without its loop opened twice](training/a-passed-phase-opened-twice.md)
 - [A rank that was paused before its load failed the whole job](training/a-pause-in-a-restart-failed-the-job.md)
+- [A phase that opens with `prune.remove` cannot be resumed](training/a-phase-that-opens-with-prune-remove.md)
 - [A ramp of batch sizes skipped samples](training/a-ramp-of-batch-sizes-skipped-samples.md)
 - [A script's own rare draw convicted a sound host](training/a-rare-draw-convicted-a-host.md)
 - [A rehearsal did not put back a file that it edited in place](training/a-rehearsal-edited-a-real-file.md)
@@ -616,23 +648,29 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A stream that read up to its place was named as hung](training/a-rereading-stream-was-named.md)
 - [A rerun counted its total again](training/a-rerun-counted-its-total-again.md)
 - [A checkpoint's table replaced one of another size](training/a-resized-table-was-made-to-fit.md)
+- [A restart was given no phase, and lost the last one's lines](training/a-restart-was-given-no-phase.md)
 - [A restart without the checkpoint's writer was not checked](training/a-restart-without-the-writer.md)
 - [A restart's update was unchecked](training/a-restarts-update-was-unchecked.md)
 - [A resumed epoch went on in the order of epoch 0](training/a-resumed-epoch-had-the-first-order.md)
 - [A rewind across `set_epoch` read the old pass in the new order](training/a-rewind-across-set-epoch.md)
 - [A rewind undid what a phase had set on the model](training/a-rewind-undid-a-phases-setting.md)
 - [A running buffer in no `state_dict` got sound gradients called wrong](training/a-running-buffer-tainted-a-repeat.md)
+- [A running total was trusted too far](training/a-running-total-was-trusted-too-far.md)
+- [A sampler that was read by the step's number was not refused](training/a-sampler-read-by-the-steps-number.md)
 - [A pause restarted a replica whose sampler drew from a tracked generator](training/a-sampler-taken-for-the-scripts-generator.md)
 - [Hand-written schedulers lost their numbers](training/a-schedulers-numbers-were-lost.md)
 - [A model with a TorchScript part could not train](training/a-scripted-module-could-not-train.md)
+- [A search of the heap broke a data set's thread](training/a-search-of-the-heap-broke-a-thread.md)
 - [A second loop of `job.begin` trained nothing](training/a-second-begin-trained-nothing.md)
 - [A second scheduler went unstepped](training/a-second-scheduler-went-unstepped.md)
 - [A seed or a tally hid that replicas read the same data](training/a-seed-hid-the-same-data.md)
 - [A script that chose its data by `step.batch` was refused for a stream that all read](training/a-shared-stream-beside-the-batch.md)
 - [A shuffle buffer was drawn anew](training/a-shuffle-buffer-was-drawn-anew.md)
+- [A slow average of the weights was not refused](training/a-slow-average-was-not-refused.md)
 - [A source that carried a place from pass to pass began again](training/a-source-carried-a-place-across-passes.md)
 - [A spike came back through own state](training/a-spike-came-back-through-own-state.md)
 - [A replacement that asked a stale twin used a batch twice](training/a-stale-twin-and-an-iterator.md)
+- [A step after an automatic loop applied the last gradient again](training/a-step-after-a-loop-applied-a-gradient-twice.md)
 - [A tensor that lay still was taken for an average's past](training/a-still-tensor-was-taken-for-an-averages-past.md)
 - [A stop never ended a script that loops until a step](training/a-stop-never-ended-a-while.md)
 - [A stop was lost in a repeat](training/a-stop-was-lost-in-a-repeat.md)
@@ -650,6 +688,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A replacement kept what its warm-up had put in own state](training/a-warm-up-left-own-state.md)
 - [A warm-up left a script's generator out of place](training/a-warm-up-moved-a-generator.md)
 - [A slow warm-up, or a slow start, was named as a hang](training/a-warm-up-named-as-hung.md)
+- [A warm-up's item was trained on under a later step's settings](training/a-warm-ups-item-missed-a-curriculum.md)
 - [A warm-up's item was trained on in the next phase](training/a-warm-ups-item-was-stale.md)
 - [A witness had no place among the members](training/a-witness-had-no-place-among-the-members.md)
 - [A wrapped loader began its pass again in a rerun](training/a-wrapped-loader-began-its-pass-again.md)
@@ -659,11 +698,14 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A pause skipped a batch of a loader within another object](training/a-wrapped-loader-was-not-rewound.md)
 - [An overflow named a sound host if the scaler was wrapped](training/a-wrapped-scaler-was-missed.md)
 - [A load cut a wrapping optimizer off from the one inside it](training/a-wrapper-lost-its-schedule.md)
+- [An object that also held the model's buffers was refused](training/a-wrapper-of-batchnorm-was-refused.md)
 - [A stand-in for a random sampler lost writes, and missed a lazy `BatchSampler`](training/a-wrapper-took-a-samplers-place.md)
 - [A writer's error got a sound script refused after a restart](training/a-wrong-record-ended-the-job.md)
 - [A sum that was known to be wrong was applied](training/a-wrong-sum-was-applied.md)
 - [Totals that were added up fell short](training/added-totals-fell-short.md)
 - [A variable that was set in every step was refused after a restart](training/alternating-heads-refused.md)
+- [A batch whose keys are attributes crashed its stream](training/an-attribute-dict-could-not-be-copied.md)
+- [A pass that had ended was read again under the next epoch's weights](training/an-ended-pass-was-read-again.md)
 - [An epoch's end forgot that replicas had matched](training/an-epoch-forgot-that-replicas-matched.md)
 - [An epoch's mean loss ended the job](training/an-epochs-mean-ended-the-job.md)
 - [An error after a loop restarted the job for ever](training/an-error-after-the-loop-restarted-for-ever.md)
@@ -694,6 +736,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A stream that the block sets up skipped a batch after a pause](training/curriculum-skips-a-batch.md)
 - [A stream that the block sets up began its pass again after a pause](training/curriculum-starts-its-pass-again.md)
 - [`itertools.cycle` over an own loader repeated only the tail of a pass](training/cycle-keeps-only-the-tail.md)
+- [DDP forgets a head that only steps before a restart used](training/ddp-forgot-an-unsynced-head.md)
 - [A deputy overwrote what its lead had confirmed](training/deputy-overwrites-confirmed-export.md)
 - [A load cut a `deque` in a `Counts` loose from the script](training/deque-cut-loose.md)
 - [Dropout hid that all replicas read the same data](training/dropout-hid-the-same-data.md)
@@ -733,6 +776,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [Items that were read ahead shared one buffer](training/items-read-ahead-shared-a-buffer.md)
 - [An iterator with a place of its own skipped a batch at a sit-out](training/iterator-skips-a-batch.md)
 - [A rank's network thread drew from the script's `random`](training/jitter-from-the-scripts-random.md)
+- [`job.step` spoiled an export](training/job-step-spoiled-an-export.md)
 - [A second replacement skipped whole epochs](training/joiner-skips-epochs.md)
 - [A final export was taken for the one before the first step](training/last-export-taken-for-the-first.md)
 - [The lines after a loop found no gradients after a restart](training/last-gradient-lost-after-a-loop.md)
@@ -750,7 +794,9 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [An optimizer's lists of tensors were rounded by a load](training/nested-optimizer-state-rounded.md)
 - [`on_load` was not called at step 0](training/no-on-load-at-step-0.md)
 - [A loop that was left while a replica healed saved nothing](training/nothing-saved-on-sigterm-in-a-swap.md)
+- [`on_load` is called in only one stage](training/on-load-was-called-in-one-stage.md)
 - [One call of `steps` that served several phases failed after a swap](training/one-call-of-steps-in-many-phases.md)
+- [A phase that opened again unfroze one more layer](training/one-more-layer-was-unfrozen.md)
 - [A replacement read on in a file that its replica had left](training/one-replica-moves-its-loader.md)
 - [One pipeline stage turned the checks off for another's spike](training/one-stage-turned-the-checks-off.md)
 - [A new process with other kernels ended the job](training/other-kernels-ended-the-job.md)
@@ -763,6 +809,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A lead that was only paused overwrote newer exports](training/paused-lead-overwrites-export.md)
 - [A look at a stream before the loop made a replacement skip a batch](training/peek-skips-a-batch.md)
 - [A replacement set its phase up from counts that it had just built](training/phase-set-up-from-fresh-state.md)
+- [Phases were counted through a progress bar](training/phases-were-counted-through-a-progress-bar.md)
 - [Printing `job.step` let a restart write an earlier export again](training/printed-step-overwrites-export.md)
 - [A progress bar in the lead alone made a restart fail](training/progress-bar-in-the-lead-refused.md)
 - [Pruning between loops failed the next recovery](training/pruning-failed-a-recovery.md)
@@ -811,6 +858,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [Tasks that were taken by turns were refused](training/tasks-by-turns-were-refused.md)
 - [An automatic block left its gradients](training/the-last-gradients-stayed.md)
 - [Four holes in fresh fixes to loaders and early stops](training/the-last-retest-of-loaders-and-flags.md)
+- [The next phase's opening lines were undone](training/the-next-phases-opening-was-undone.md)
 - [The same data is not refused beside a generator in `own=`](training/the-same-data-beside-a-generator.md)
 - [A streamed data set started again under `examples/titan.py`](training/titans-stream-started-again.md)
 - [A total worked out from `job.step` grew at each restart](training/total-from-job-step.md)
@@ -881,9 +929,11 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A rank that waited for a file was named when its agent was restarted](verdicts/a-reader-whose-agent-was-restarted.md)
 - [A ready rank was named as hung while a cut-off twin owed it the word to begin](verdicts/a-ready-rank-that-was-owed-the-word.md)
 - [A held verdict hid a later fatal record](verdicts/a-record-behind-a-held-verdict.md)
+- [Releasing the host of a long-held job rolled it back, with a verdict that named nobody](verdicts/a-released-host-left-no-root.md)
 - [A restart failed on a taken port](verdicts/a-restart-failed-on-a-taken-port.md)
 - [A dead path was not named after another host had rebooted](verdicts/a-return-that-stayed-new.md)
 - [The checker called a rollback needless that was not](verdicts/a-rollback-that-the-checker-called-needless.md)
+- [A long-held job was rolled back as its silent host came back](verdicts/a-root-that-came-back.md)
 - [`path_blackhole` failed once under load](verdicts/a-scenario-that-failed-once-under-load.md)
 - [A script outran the eight ports of a store](verdicts/a-script-that-outran-its-ports.md)
 - [A healthy script with no process group got a verdict](verdicts/a-script-with-no-group.md)
@@ -904,6 +954,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A suspended rank was not named if no twin got further](verdicts/a-suspended-rank-with-no-twin.md)
 - [A taken port used up the restarts and blamed a host](verdicts/a-taken-port-blamed-a-host.md)
 - [A site's test hung as it cleaned up](verdicts/a-test-that-missed-a-reused-pid.md)
+- [Coordinators that heard no host restarted a job that had recovered](verdicts/a-time-out-that-nobody-heard.md)
 - [An exception named nobody, since its twin had enqueued less](verdicts/a-twin-that-had-enqueued-less.md)
 - [A port that really stopped its host was excused](verdicts/a-used-port-that-was-excused.md)
 - [A dead host was named after 106 s, of which the machine stood still for 52](verdicts/a-verdict-after-the-machine-stood-still.md)
@@ -914,6 +965,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A witness and its twin were both named for one bad batch](verdicts/a-witness-and-a-bad-batch.md)
 - [A sound waiter was fenced if the coordinators restarted after a host went silent](verdicts/ambiguous-after-the-coordinators-restarted.md)
 - [Sound hosts were named for agents that had slept past the time-out](verdicts/an-agent-that-slept-past-the-time-out.md)
+- [A killed rank's host went unnamed if its agent woke after five seconds](verdicts/an-agent-that-spoke-before-it-looked.md)
 - [An early verdict on a host with a note never closed](verdicts/an-early-verdict-with-a-note.md)
 - [An exception with no control rolled back replicas that were sound](verdicts/an-error-with-no-root.md)
 - [An evaluation that a joiner skipped convicted two sound hosts](verdicts/an-evaluation-that-a-joiner-skipped.md)

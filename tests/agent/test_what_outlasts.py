@@ -16,7 +16,7 @@ from tests.agent.driver import Driver, orders
 from tests.agent.test_host import cluster_in
 
 
-@pytest.mark.parametrize("between", [0, 13, 94])
+@pytest.mark.parametrize("between", [0, 13, 94, 159])
 def test_a_gauge_whose_label_repeats_its_value_shows_a_second_fault_after_another(between):
     gauge = 'DCGM_FI_DEV_XID_ERRORS{{gpu="2",Hostname="s0",err_code="{0}"}} {0}'.format
     driver = Driver(host="s0")

@@ -2,6 +2,7 @@
 
 Xid 94 is a contained error, which does no harm. --control: the gauge shows 13 (a user's error) in place of 94.
 --fatal: it shows 79 in between, which is convicted and released too.
+--unproven: it shows 159 in between, which proves nothing.
 """
 
 import sys
@@ -31,7 +32,8 @@ def scenario(s, control):
 
     scrape(0)
     fault(95)
-    fault(79) if "--fatal" in sys.argv and not control else scrape(13 if control else 94)
+    between = 159 if "--unproven" in sys.argv else 94
+    fault(79) if "--fatal" in sys.argv and not control else scrape(13 if control else between)
     t = now()
     scrape(95, 10)
     if "s0" in s.named(t):

@@ -115,7 +115,8 @@ class Triage:
             if of_the_host and not monitor and is_from_a_program(line):
                 self._recorder.bulk("benign", "quoted", line, -1, epoch, now)
                 continue
-            if monitor and not of_the_host and is_about(reading, self._host):
+            shows_no_fault = not of_the_host or reading.kind in UNPROVEN
+            if monitor and shows_no_fault and is_about(reading, self._host):
                 self._hardware.follow_gauge(line, now.mono_s < self.is_new_until_s)
             errors += reading.role != "benign" and current
             if not (of_the_host and self._take_in(Clue(reading, line, now.mono_s), idle, now)):
