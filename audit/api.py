@@ -16,6 +16,7 @@ from audit.history import History
 from audit.layout import replica_of
 
 TIMEOUT_S, RETRY_S = 3.0, 120
+AT_REST_S = 0.5  # for the last record to reach every coordinator
 STALE = "Firstfault-Stale"
 
 
@@ -104,18 +105,42 @@ class Api:
                 members=[each["name"] for each in (status["quorum"] or {}).get("members", ())],
             )
 
-    def read_ledger(self, node: str, since: int, final: bool = False) -> int | None:
-        """Returns the slot after the last one read. Each distinct value is noted once."""
+    def read_ledger(self, node: str, since: int) -> int | None:
+        """One page. Returns the slot after the last one read."""
         sent_s = time.time()
+        if (values := self._page(node, since)) is None:
+            return None
+        self._note_ledger(node, sent_s, since, values, final=False)
+        return since + len(values)
+
+    def read_final_ledgers(self) -> bool:
+        """Says whether they were at rest, since a record can be decided between two reads."""
+        rounds = []
+        for pause_s in (0, AT_REST_S):
+            time.sleep(pause_s)
+            rounds.append((time.time(), [self._whole(node) for node in self.nodes]))
+        is_at_rest = rounds[0][1] == rounds[1][1] and all(rounds[0][1])
+        for (sent_s, ledgers), final in zip(rounds, (False, is_at_rest), strict=True):
+            for node, values in zip(self.nodes, ledgers, strict=True):
+                self._note_ledger(node, sent_s, 0, values, final)
+        return is_at_rest
+
+    def _page(self, node: str, since: int) -> list[bytes] | None:
+        if not (response := self.get(node, "/v1/ledger", since=since, wait_s=0)):
+            return None
+        return list(map(bytes, msgspec.msgpack.decode(response.content, type=list[msgspec.Raw])))
+
+    def _whole(self, node: str) -> list[bytes]:
+        """Empty unless every page came."""
         values: list[bytes] = []
-        while True:  # An answer is one page, and the final read takes them all.
-            response = self.get(node, "/v1/ledger", since=since + len(values), wait_s=0)
-            if not response:
-                return None
-            page = msgspec.msgpack.decode(response.content, type=list[msgspec.Raw])
-            values += map(bytes, page)
-            if not (final and page):
-                break
+        while page := self._page(node, len(values)):
+            values += page
+        return [] if page is None else values
+
+    def _note_ledger(
+        self, node: str, sent_s: float, since: int, values: list[bytes], final: bool
+    ) -> None:
+        """Each distinct value is noted once."""
         for value in values:
             if sha(value) not in self._records:
                 entry = _decode(value)
@@ -126,7 +151,6 @@ class Api:
             self._history.note(
                 "ledger", node=node, sent_s=sent_s, since=since, shas=shas, final=final
             )
-        return since + len(values)
 
     def generation_of(self, rank: int) -> int:
         """The latest epoch whose plan, as any client has read it, restarts this rank."""

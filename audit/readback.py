@@ -55,8 +55,7 @@ def read_events(world: World, node: str, posted: set[str], storm_lines: int) -> 
 def read_decisions(world: World) -> None:
     """Costs are read again once every coordinator has restarted."""
     api, cluster = world.api, world.cluster
-    for node in api.nodes:
-        world.wait(f"{node}'s ledger", lambda node=node: api.read_ledger(node, 0, final=True))
+    world.wait("every ledger, at rest", api.read_final_ledgers)
     numbers = {number for node in api.nodes for number in api.read_costs(node)}
     with ThreadPoolExecutor(2) as pool:
         list(pool.map(lambda number: _replay(world, number), numbers))

@@ -98,8 +98,7 @@ def read_back(world: World) -> None:
     read = partial(readback.read_events, world, posted=posted, storm_lines=storm_lines)
     with ThreadPoolExecutor() as pool:
         list(pool.map(read, world.api.nodes))
-        for node in world.api.nodes:
-            world.api.read_ledger(node, 0, final=True)
+        world.wait("every ledger, at rest", world.api.read_final_ledgers)
         numbers = {n for node in world.api.nodes for n in world.api.read_costs(node, final=True)}
         list(pool.map(partial(readback._replay, world), numbers))
     world.ranks.poll()

@@ -1010,6 +1010,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [The larger side of a cut sat out](verdicts/the-larger-side-sat-out.md)
 - [The main job's dead host is named late](verdicts/the-main-jobs-dead-host-is-named-late.md)
 - [Two alarms of the outside check on crowded cores](verdicts/the-outside-check-on-crowded-cores.md)
+- [The outside check took a late record for a lost one](verdicts/the-outside-check-read-a-moving-ledger.md)
 - [The sound one of two that disagree stays aside](verdicts/the-sound-one-of-two-that-disagree.md)
 - [Twins that all hang at one point are not named](verdicts/twins-that-hang-alike.md)
 - [Open verdicts, and whether any rule could do better](verdicts/what-agents-cannot-tell-apart.md)
