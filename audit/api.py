@@ -16,7 +16,8 @@ from audit.history import History
 from audit.layout import replica_of
 
 TIMEOUT_S, RETRY_S = 3.0, 120
-AT_REST_S = 0.5  # for the last record to reach every coordinator
+AT_REST_S = 0.5
+LAG_S = 10.0  # for the last record to reach every coordinator
 STALE = "Firstfault-Stale"
 
 
@@ -115,10 +116,9 @@ class Api:
 
     def read_final_ledgers(self) -> bool:
         """Says whether they were at rest, since a record can be decided between two reads."""
-        rounds = []
-        for pause_s in (0, AT_REST_S):
-            time.sleep(pause_s)
-            rounds.append((time.time(), [self._whole(node) for node in self.nodes]))
+        rounds = [(time.time(), list(map(self._whole, self.nodes)))]
+        time.sleep(AT_REST_S if len(set(map(len, rounds[0][1]))) == 1 else LAG_S)
+        rounds.append((time.time(), list(map(self._whole, self.nodes))))
         is_at_rest = rounds[0][1] == rounds[1][1] and all(rounds[0][1])
         for (sent_s, ledgers), final in zip(rounds, (False, is_at_rest), strict=True):
             for node, values in zip(self.nodes, ledgers, strict=True):

@@ -11,4 +11,7 @@ between its reads of c1 and c2.
 Every earlier reading is noted too, so a coordinator must end with all that any of them showed. We did not compare each final read only with
 what was seen before it, which would let the first coordinator lack what only the last one holds.
 
+**Second reader.** An independent model reader agreed that the alarm was the check's, and found it as strict for any lasting loss. It showed
+that our first form still failed a coordinator that learns the last record 0.8 s late. As it proposed, ledgers that differ now get 10 s.
+
 **Test.** `tests/audit/test_readback.py` decides a record at each of the reads, with and without a coordinator that never learns it.
