@@ -31,6 +31,26 @@ Three came in 20 s for which two separate clusters stood still together, probabl
 No run named an innocent host. Each batch was stopped early, and the runs then in hand are not counted. The failures are in `tests/virtual/known-wrong/`, where each file
 says whether its cause is known. 411001000 is left out, as another hang behind a storage stall. `everything` 62000053 is late too, after 109 s, and is in no test.
 
+Later batches ran before the last fixes of 0.3.0, and [the manual](../docs/accuracy.md) has those after them. Each of its six misses is the same at `c8066413`.
+
+| Mode | Runs | Faults | Failed a check | Named an innocent host | Named late |
+|---|---|---|---|---|---|
+| `attribution` | 537: 291 from 12100000, 246 from 12110000 | 1,330 | 1 | 0 | 0 |
+| `everything` | 324: 140 from 12200000, 184 from 12210000 | 1,200 | 4 | 0 | 4 |
+
+These were their misses:
+
+| Seed | What went wrong | Now |
+|---|---|---|
+| 12110128 | Two hangs were rightly named, and one was then taken for the job's | Fixed |
+| 12200073 | Two coordinators restarted while the third was down. A dead port was named after 113 s, since a majority that restarted together [waits for the rest](../docs/ledger.md) | Open |
+| 12200084 | A dead path went unnamed for 101 s after another host had rebooted | Fixed |
+| 12200092 | A path died as the job loaded for 420 s, and another fault made it load again. It was named once the ranks met. The checker counts 157 s of the second load | Open |
+| 12200119 | A GPU died with a late record, and its peer's port was then down for 43 s. It was named after 71 s | [Open](../docs/accuracy.md#inexact-answers) |
+
+Another 548 `everything` runs, from 12300000 and 12310000, had five late verdicts. In 12300292 a mismatch of two members beside a joiner
+restarted the whole job, though one replica could train on. That is not traced.
+
 ## Seen once
 
 Case run-r9 did not train again within 150 s, once, at `0a243dc` on an overloaded machine. Its output was not kept. 28 further runs, most of them of a copy that shows

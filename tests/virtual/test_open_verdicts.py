@@ -101,3 +101,16 @@ def test_a_fault_has_its_verdict_within_a_minute_though(case):
 
 def test_so_has_storage_that_stalls_as_an_unchanged_script_starts():
     assert not trial("everything", 12300001).late
+
+
+@pytest.mark.parametrize(
+    ("mode", "seed"),
+    [
+        ("everything", 12300292),
+        ("everything", 12500298),
+        ("everything", 12500320),
+        ("attribution", 12400780),
+    ],
+)
+def test_a_run_of_the_fuzzer_passes(mode, seed):
+    assert not trial(mode, seed).violations
