@@ -63,7 +63,7 @@ garbage before each run. Neither changes an assertion.
 
 ## The fourth pass
 
-Three more independent model testers read the changes after c8066413: to the core, the outside check and the simulator's checker, to the
+Five more independent model testers read the changes after c8066413: to the core, the outside check and the simulator's checker, to the
 tools, and to PyTorch. These were weaker.
 
 | Change | The reader's finding | What followed |
@@ -72,3 +72,5 @@ tools, and to PyTorch. These were weaker.
 | The outside check times an early plan by its own clock | Looser only where the stall had really lasted the limit, and it has a new bound | Kept |
 | The outside check expects a diagnosis after a kill that no stand-in saw | It no longer notices a stand-in that never starts | Kept. Its summary counts such roots |
 | `test_and_though_a_spare_is_free` became an expected failure | Its fix lost steps, and was undone | A known issue |
+| The expected failure for a change through `.data` that is sent to a joiner was dropped | As strict in outcome: the copy is still torn, but a test on real processes shows that it does not count | Kept |
+| The outside check reads its last ledgers [at rest](bugs/verdicts/the-outside-check-read-a-moving-ledger.md) | As strict for any lasting loss. A ledger that is short in only one reading is forgiven | Kept, with the reader's own proposal of 10 s for a lag |

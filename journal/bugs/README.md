@@ -114,6 +114,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A run's name was taken for a host's](analyze/a-runs-name-was-taken-for-a-hosts.md)
 - [A second culprit that only waited](analyze/a-second-culprit-that-only-waited.md)
 - [A node with a slow clock lost its logs in a shared folder](analyze/a-slow-clock-in-a-shared-folder.md)
+- [A sweep of one-host tasks is taken for one job (open)](analyze/a-sweep-of-one-host-tasks-was-merged.md)
 - [A waiter is known by its times](analyze/a-waiter-is-known-by-its-times.md)
 - [A host that had yet to time out was named beside a dead one](analyze/a-waiter-that-had-yet-to-speak.md)
 - [A waiter was convicted by its wording](analyze/a-waiter-was-convicted-by-its-wording.md)
@@ -483,6 +484,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [`stop` killed ranks that trained on under an old record](recovery/a-stop-killed-ranks-under-an-old-record.md)
 - [`stop` never ended an elastic job that was held](recovery/a-stop-never-ended-a-held-job.md)
 - [`stop` ended a job that no host had heard it for](recovery/a-stop-that-no-host-heard.md)
+- [A stop ended a job whose ranks were only unheard](recovery/a-stop-took-unheard-ranks-for-stuck.md)
 - [`stop` under a pause threw away the survivors' steps](recovery/a-stop-under-a-pause-saved-nothing.md)
 - [The main job took a swapped host's return for a failure](recovery/a-swapped-host-served-as-a-spare.md)
 - [A pause that withdrew a save was told to only three agents](recovery/a-withdrawn-save-reached-three-agents.md)
@@ -901,6 +903,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A hang was named late if its agent stalled meanwhile](verdicts/a-hang-and-a-stalled-agent.md)
 - [A hung host that then went dark was named late](verdicts/a-hang-and-then-darkness.md)
 - [A hang beside a busy thread was named only at its peers' time-out](verdicts/a-hang-beside-a-busy-thread-named-late.md)
+- [A frozen host is not named while another host's rank hangs (open)](verdicts/a-hang-hides-a-frozen-host.md)
 - [A hang in very long passes is named after over 60 s](verdicts/a-hang-in-very-long-passes.md)
 - [A hung host was cleared, as if its hang had followed the job](verdicts/a-hang-that-repeated-itself.md)
 - [One host with no agent idled the whole job](verdicts/a-host-that-starts-no-rank.md)

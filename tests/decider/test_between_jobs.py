@@ -73,6 +73,21 @@ def test_a_stop_kills_no_ranks_that_train_on_under_an_old_record(moving):
     assert (site.state.running, site.state.rescue_step) == (moving, 0 if moving else 40)
 
 
+def test_nor_any_that_it_only_cannot_hear():
+    site = Site.training(spares=0)
+    site.stop()
+    site.start(min_replicas=3, timing=replace(site.job.timing, collective_timeout_s=20))
+    site.load(0, 1, 2)
+    site._duty = lambda *each: replace(Site._duty(site, *each), step=40, moving=True)
+    site.post("h2")
+    site.wait(4)
+    for host in site.job.hosts:
+        site.lose_agent(host)
+    site.wait(25)
+    site.ask(records.StopJob())
+    assert site.state.running
+
+
 def test_a_stop_has_the_survivors_save_though_plans_are_paused():
     site = Site.training(spares=0)
     site.stop()

@@ -326,18 +326,19 @@ class Holds:
         return now_s - min(watch.due_at_s.values(), default=watch.since_s)
 
     def _is_hidden(self, finding: Finding, now_s: float) -> bool:
-        """Whether its host is unheard, so that no report will time it, and has not trained on.
-
-        Only a host that trains can say that the job stands still.
-        """
+        """Whether its host is unheard, so that no report will time it, and has not trained on."""
         state, roster = self._state, self._roster
         if roster.is_deaf(now_s) or all(roster.is_heard(host, now_s) for host in finding.hosts):
             return False
         if not state.replicas_on(finding.hosts).isdisjoint(state.replicas.sitting):
             return True
-        heard = (host for host in state.places if roster.is_heard(host, now_s))
-        trains = (state.view.trains(each) for host in heard for each in state.replicas_on([host]))
-        return not roster.is_moving(now_s) and any(trains)
+        return not roster.is_moving(now_s) and hears_a_trainer(state, roster, now_s)
+
+
+def hears_a_trainer(state: JobState, roster: Roster, now_s: float) -> bool:
+    """Only a host that trains can say that the job stands still."""
+    heard = (host for host in state.places if roster.is_heard(host, now_s))
+    return any(state.view.trains(each) for host in heard for each in state.replicas_on([host]))
 
 
 def _longest_hold_s(timing: Timing) -> float:

@@ -17,7 +17,7 @@ from firstfault.observe.roster import Roster
 from firstfault.observe.supply import Supply
 from firstfault.records import Closing, Plan, Record
 from firstfault.recovery.closings import narrowed
-from firstfault.recovery.holds import Holds, end_that_is_out
+from firstfault.recovery.holds import Holds, end_that_is_out, hears_a_trainer
 from firstfault.recovery.planner import Planner, leaves_survivors
 from firstfault.recovery.rescue import Rescues, is_only_a_record
 from firstfault.recovery.retries import Hold
@@ -217,11 +217,14 @@ class Incidents:
         """
         state, supply = self._state, agenda.supply
         still_s = now.mono_s - self._roster.motion.moving_at_s
+        is_still = still_s >= self._roster.timing.collective_timeout_s and hears_a_trainer(
+            state, self._roster, now.mono_s
+        )
         stuck = (
             state.replicas_of(each)
             for n, each in agenda.due.items()
             if n in supply.timed_out  # which a record does by its age, though its ranks train on
-            if still_s >= self._roster.timing.collective_timeout_s or not is_only_a_record(each)
+            if is_still or not is_only_a_record(each)
         )
         lost = set(filter(state.view.trains, set(supply.dead).union(*stuck)))
         if not lost or (state.job.policy.sit_out and leaves_survivors(state, lost)):
