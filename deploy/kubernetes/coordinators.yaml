@@ -57,7 +57,7 @@ spec:
               labelSelector: {matchLabels: {app: firstfault-coordinator}}
       containers:
         - name: coordinator
-          image: registry.example/firstfault:0.3.0 # with kubectl, for drain.sh
+          image: registry.example/firstfault:0.4.0 # with kubectl, for drain.sh
           command: [firstfault, coordinator, --config, /etc/firstfault/firstfault.toml, --name, c$(INDEX)]
           env:
             - name: INDEX

@@ -15,8 +15,8 @@ from msgspec import Struct
 
 from firstfault.wire.peers import PeerRole
 
-VERSION = 5
-OLDEST_VERSION = 5  # that this release also speaks
+VERSION = 6
+OLDEST_VERSION = 6  # that this release also speaks
 LENGTH = struct.Struct(">I")
 
 _encode = msgspec.msgpack.Encoder().encode
