@@ -11,6 +11,7 @@ from firstfault.job import hostlist
 from firstfault.report.words import claim_line, count
 
 MAX_FINDINGS = 3  # shown unless the whole verdict is asked for
+MAX_LEADS = 5
 MAX_WAITS = 3
 MAX_LINE_LENGTH = 240
 
@@ -57,6 +58,7 @@ def verdict_lines(verdict: Verdict, *, full: bool = False, shown: str = "") -> l
         lines.append(f"  {'claim':<8} {shown}")
     if verdict.refines is not None:
         lines.append(f"  refines incident {verdict.refines}")
+    lines += _lead_lines(verdict, full)
     findings = verdict.findings if full else verdict.findings[:MAX_FINDINGS]
     for finding in findings:
         several = f": {finding.summary}" if len(verdict.findings) > 1 else ""
@@ -70,6 +72,14 @@ def verdict_lines(verdict: Verdict, *, full: bool = False, shown: str = "") -> l
         suspected_as = cleared.suspected_as.replace("_", " ")
         lines.append(f"  {cleared.host} ({suspected_as}): {cleared.because}")
     return [inert(line) if full else clip(inert(line)) for line in lines]
+
+
+def _lead_lines(verdict: Verdict, full: bool) -> list[str]:
+    leads = verdict.leads if full else verdict.leads[:MAX_LEADS]
+    lines = [f"Lead: {each.host} (not blamed): {each.why}" for each in leads]
+    if rest := verdict.leads[len(leads) :]:
+        lines.append(f"Less likely leads: {hosts(each.host for each in rest)}")
+    return lines
 
 
 def _finding_lines(finding: Finding, full: bool) -> list[str]:
