@@ -92,7 +92,7 @@ def test_a_rerun_whose_last_stage_does_not_fit_fails_alone(saver, folder):
     assert not (folder / "lineage-1/claim").exists()
 
 
-@pytest.mark.parametrize("release", ["c923868", "714818e", "0.2.0", "b67a5793"])
+@pytest.mark.parametrize("release", ["c923868", "714818e", "0.2.0", "b67a5793", "0.3.0"])
 def test_a_folder_of_an_earlier_release_is_resumed_from_and_left_whole(run, folder, release):  # noqa: F811
     import torch
 
