@@ -2,8 +2,12 @@ PYTHON ?= python3
 VENV := .venv
 BIN := $(VENV)/bin
 
+# Without cached bytecode, every process that a test starts takes 0.2 to 0.4 s longer.
+unexport PYTHONDONTWRITEBYTECODE
+
 # Tests that keep real time run side by side, each with cores and a network of its own (tests/lanes.py).
 LANES ?= -n auto --lanes 3 --dist worksteal
+TIMED ?= not untimed and not processes and not job and not script
 
 # The tests use one release of PyTorch. `make test-torch TORCH=2.16.0` tries another, by default
 # the oldest that is supported. That is also the one which torchtitan 0.2.2 was made for.
@@ -12,7 +16,7 @@ TORCH_VENV := $(VENV)/torch-$(TORCH)
 TORCH_EXTRAS := $(if $(filter 2.11.%,$(TORCH)),torchtitan==0.2.2 "tokenizers<1")
 TORCH_TESTS ?= tests/pytorch tests/run tests/titan
 
-.PHONY: demo install-tests test test-processes test-bugs test-torch test-slurm lint
+.PHONY: demo install-tests test test-untimed test-processes test-bugs test-torch test-slurm lint
 
 demo: $(VENV)/.installed
 	$(BIN)/firstfault demo
@@ -20,9 +24,13 @@ demo: $(VENV)/.installed
 install-tests: $(VENV)/.installed-test $(TORCH_VENV)/.installed
 
 # The cores, the simulator in virtual time, and all else that starts no cluster.
-test: $(VENV)/.installed-test
+# With `make -j`, the targets in BESIDE run beside the untimed tests, and end before the others begin.
+test: test-untimed $(BESIDE)
+	sync
+	$(BIN)/pytest -q $(LANES) -m "$(TIMED)"
+
+test-untimed: $(VENV)/.installed-test
 	$(BIN)/pytest -q -n auto --dist worksteal -m untimed
-	$(BIN)/pytest -q $(LANES) -m "not untimed and not processes and not job and not script"
 
 # Real clusters and PyTorch jobs under faults. Those that cut networks are skipped without root.
 test-processes: $(VENV)/.installed-test

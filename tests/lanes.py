@@ -9,6 +9,7 @@ import os
 import shlex
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -62,3 +63,14 @@ def pytest_xdist_setupnodes(config, specs):
         # Linux shares a core among sessions, and thins a session's weight over all that it uses.
         pinned = ["setsid", "--wait", "taskset", "-c", ",".join(map(str, cores)), sys.executable]
         spec.python = shlex.join(pinned if is_refused else OWN_NETWORK + pinned)
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport():
+    """A failure comes with the machine's load, which tells a starved test from a race."""
+    report = yield
+    if report.failed:
+        files = sorted(Path("/proc/pressure").glob("*"))
+        lines = [f"{file.name}: {file.read_text().splitlines()[0]}" for file in files]
+        report.sections.append(("Share of time spent waiting, in percent", "\n".join(lines)))
+    return report
