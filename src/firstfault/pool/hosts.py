@@ -270,7 +270,7 @@ class Hosts:
 
     def _set_aside(self, record: records.SetAside, wall_ns: int) -> None:
         for host, why in record.aside.items():
-            self.standings.add(host, Reason("record", why.reason, wall_ns, None, why))
+            self.standings.add(host, Reason("record", why.reason, wall_ns, why.incident, why))
         for host, text in record.noted.items():
             self.standings.add(host, Reason("noted", text, wall_ns))
         for stamps in (self.echoed, self._echoes_to_ns):

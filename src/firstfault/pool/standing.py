@@ -91,6 +91,10 @@ class Standings:
         for host, why in closing.aside.items():
             finding = findings.get(host)
             kind, rests_on = _kind(why, finding), _failures(closing.incident, finding)
+            if kind == "record" and any(
+                x.incident == closing.incident for x in self.of(host, kind)
+            ):
+                continue  # it was held against the host while the plan waited
             if finding and not why.returns:  # it took the earlier strikes or origins as well
                 before: Kind = "strike" if finding.trouble == "crashed" else "origin"
                 rests_on = rests_on.union(*(each.rests_on for each in self.of(host, before)))

@@ -10,7 +10,8 @@
 | Is of a link, and came as another host's GPU died | An *echo*, which counts for nothing |
 | Was in the backlog of an agent that was down at its release | A suspicion, until a test passes |
 
-Every other fatal record gets a verdict, whose closing sets the host aside.
+Every other fatal record gets a verdict, whose closing sets the host aside. If no plan can be made
+there is no closing, and the host is set aside without one.
 """
 
 from collections import deque
@@ -24,6 +25,7 @@ from firstfault.effects import Now
 from firstfault.evidence.events import COVERED, LINK_ERROR, Event
 from firstfault.evidence.positions import NotedRecord
 from firstfault.job.spec import Job
+from firstfault.pool.breaker import Breaker
 from firstfault.recovery.sanctions import Sanctions, confirmation
 from firstfault.recovery.state import JobState
 
@@ -119,6 +121,21 @@ class FatalRecords:
             if self._links_have_settled(now_s) or not _notes_a_link(event)
         }
         return records.SetAside(noted=noted) if noted else None
+
+    def of_held_verdicts(self, wall_ns: int) -> records.SetAside | None:
+        """For when their plan is blocked. By then any replica that had to save has done so."""
+        state = self._state
+        breaker = Breaker(state.standings, state.job, wall_ns)
+        aside = {
+            host: breaker.quarantine(host, finding.summary, incident.number)
+            for incident in state.held()
+            for finding in incident.verdict.findings
+            if claim_of(finding) == "fault"
+            for host in finding.hosts
+            if state.released.get(host, 0) <= incident.slot
+            if not state.standings.has(host, "record")
+        }
+        return records.SetAside(aside) if aside else None
 
     def _echoes(self) -> records.SetAside | None:
         found = [

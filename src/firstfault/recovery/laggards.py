@@ -4,6 +4,7 @@
 |---|---|
 | Is slower than its twins beyond doubt | A note in `status` |
 | Stays 1.4 times slower, or has made its replica sit out a fourth time | A verdict, with its cost |
+| Drops out together with a neighbour | A note in the ledger, and its count begins again |
 | Keeps losing the packets of an unchanged script, which never sits out | A verdict |
 | Has such a verdict, a spare is ready, and the swap costs less than keeping it | A partial plan |
 | Has such a verdict with no plan, and is up to speed again | Its verdict closes as resumed |
@@ -30,14 +31,16 @@ from firstfault.attribution.rules import attribute
 from firstfault.attribution.slow import MAX_UPSETS, NAMED_RATIO, slowdown
 from firstfault.attribution.verdict import Verdict
 from firstfault.effects import Now
-from firstfault.evidence.laggards import Laggard, Losses, Sample, Slowness, Upsets
+from firstfault.evidence.laggards import Laggard, Losses, Sample, Slowness, Spell, Upsets
 from firstfault.incident import Incident
+from firstfault.job.hostlist import brief
 from firstfault.observe.lossy_links import REMEMBERED_S, LossyLinks
 from firstfault.observe.observed import SlowHost
 from firstfault.observe.roster import Roster
 from firstfault.observe.speeds import Speeds, Timed
 from firstfault.records import Entry, Plan, Record
 from firstfault.recovery.planner import Planner
+from firstfault.recovery.sit_out.company import Company
 from firstfault.recovery.sit_out.core import UNFORMED
 from firstfault.recovery.state import JobState
 from firstfault.recovery.supplies import Supplies
@@ -55,6 +58,7 @@ HORIZON_S = 600.0
 MAX_NAMED = 16  # more slow hosts than this have one cause, and get only notes
 REJOIN_STEPS = 2  # that a restarted replica misses, beyond its resync
 MIN_NAMED_SHARE = 0.02  # of a step; a smaller excess of computing is the timer's own noise
+SHARED = "shared outage"  # a note's topic
 LOST_ITS_PLACE = "it left the job for another reason"
 
 
@@ -70,8 +74,12 @@ _Kept = tuple[dict[str, deque[_Upset]], tuple[records.SitOut | None, int]]
 
 
 class Laggards:
-    def __init__(self, state: JobState, roster: Roster, supplies: Supplies) -> None:
+    def __init__(
+        self, state: JobState, roster: Roster, supplies: Supplies, company: Company | None = None
+    ) -> None:
         self._state, self._roster, self._supplies = state, roster, supplies
+        self._company = company or Company(state, roster)
+        self._met: dict[str, tuple[int, float]] = {}  # each host's latest upset: its slot, and when
         self._speeds = Speeds()
         self._links = LossyLinks()
         self._round = (0, -inf)  # the step of the latest, and when it was taken
@@ -117,7 +125,9 @@ class Laggards:
             for upset in (each[-1] for each in self.upsets.values() if not each[-1].out_ns):
                 if upset.record.replicas[0] in record.replicas:
                     upset.out_ns = entry.wall_ns - upset.wall_ns
-        elif isinstance(record, records.Release) and record.incident is None:
+        elif (isinstance(record, records.Release) and record.incident is None) or (
+            isinstance(record, records.Note) and record.topic == SHARED
+        ):
             self.upsets = {h: each for h, each in self.upsets.items() if h not in record.hosts}
         elif isinstance(record, records.Begin):
             self._speeds, self._round, self._timed_from = Speeds(), (0, -inf), {}
@@ -144,7 +154,12 @@ class Laggards:
     def look(self, now_s: float) -> None:
         """Takes a round once every host has had time to tell of a new step."""
         roster, timing = self._roster, self._roster.timing
+        for host, upsets in self.upsets.items():
+            if self._met.get(host, (None,))[0] != upsets[-1].slot:
+                self._met[host] = upsets[-1].slot, now_s
+                self._company.follow(host)
         if not self._state.job.elastic:
+            self._company.look(now_s)
             self._links.look(
                 roster.stuck_paths(),
                 lambda host: not roster.is_heard(host, now_s) or roster.beats[host].unplugged,
@@ -173,11 +188,13 @@ class Laggards:
         state = self._state
         if not state.running or state.view.stopping:
             return None
+        if shared := self._shared_outage(now.mono_s):
+            return shared
         slow = self._speeds.slow if len(self._speeds.slow) <= MAX_NAMED else {}
         found: dict[str, Laggard] = {
             **{host: seen for host, seen in slow.items() if self._counts(seen, now)},
             **{seen.host: seen for seen in self._flaky(now)},
-            **{seen.host: seen for seen in self._links.seen(now.mono_s)},
+            **{seen.host: seen for seen in self._lossy(now.mono_s)},
             **{seen.host: seen for seen in self._crawling() if self._counts(seen, now)},
         }
         unswapped = [each for each in self._incidents("slow", "flaky") if not each.closing]
@@ -317,8 +334,31 @@ class Laggards:
         )
         return host, next(ours, None)
 
+    def _shared_outage(self, now_s: float) -> records.Note | None:
+        """A switch that has flapped once may also be behind those that looked like one host's."""
+        for host, (_, at_s) in self._met.items():
+            is_new = host in self.upsets and now_s - at_s <= 2 * self._company.hindsight_s
+            if is_new and (others := self._company.of(host, at_s)):
+                text = f"{host} dropped out with {brief(others)}, so it counts against none of them"
+                return records.Note(SHARED, text, hosts=(host, *others))
+        return None
+
+    def _lossy(self, now_s: float) -> Iterator[Losses]:
+        """Likewise, with only the spells since the last that it shared."""
+        company = self._company
+        for seen in self._links.seen(now_s):
+            own: tuple[Spell, ...] = ()
+            for spell in (each for each in seen.spells if each.ago_s >= company.hindsight_s):
+                own = () if company.of(seen.host, now_s - spell.ago_s) else (*own, spell)
+            if own:
+                yield Losses(seen.host, own)
+
     def _flaky(self, now: Now) -> Iterator[Upsets]:
         for host, upsets in self.upsets.items():
+            slot, at_s = self._met.get(host, (None, inf))
+            is_in_doubt = slot != upsets[-1].slot or now.mono_s - at_s < self._company.hindsight_s
+            if is_in_doubt and not self._is_named(host):
+                continue
             is_recent = now.wall_ns - upsets[0].wall_ns < UPSETS_WITHIN_NS
             if len(upsets) > MAX_UPSETS and is_recent and host in self._state.places:
                 yield Upsets(
@@ -329,6 +369,9 @@ class Laggards:
                     out_s=sum(each.out_ns for each in upsets) / 1e9,
                     wall_ns=tuple(each.wall_ns for each in upsets),
                 )
+
+    def _is_named(self, host: str) -> bool:
+        return any(host in e.verdict.hosts and not e.closing for e in self._incidents("flaky"))
 
     def _incidents(self, *troubles: str) -> Iterator[Incident]:
         for incident in reversed(self._state.laggards()):

@@ -32,6 +32,7 @@ from firstfault.job import channels
 from firstfault.observe.reach import Reach
 from firstfault.observe.roster import Roster
 from firstfault.recovery.replicas import State
+from firstfault.recovery.sit_out.company import Company
 from firstfault.recovery.sit_out.heard import Heard, Part, Trouble
 from firstfault.recovery.sit_out.limits import Limits, widened_s
 from firstfault.recovery.sit_out.twins import Twins
@@ -58,6 +59,7 @@ class SitOuts:
         self._reach = Reach(state, roster)
         self.hear_again, self.apart = self._reach.hear_again, self._reach.apart
         self._heard = Heard(state, roster, self._reach)
+        self.company = Company(state, roster)
         self._limits, self._twins = Limits(roster.timing), Twins(state, self._heard)  # of a look
         self._has_news = False
         self._looked_at_s = self._most_suspended_at_s = -inf
@@ -97,7 +99,7 @@ class SitOuts:
         """Works out who should sit out. Returns the asks for the probes that would tell more."""
         self._looked_at_s, self._has_news = now_s, False
         self._limits, self._twins = Limits(self._roster.timing), Twins(self._state, self._heard)
-        asks = self._reach.look(now_s)
+        asks = self._reach.look(now_s) + self.company.look(now_s)
         self._causes = self._find(self._heard.troubles(now_s))
         return asks
 
