@@ -81,6 +81,37 @@ def test_two_hosts_use_the_best_transport_that_both_have(has_torch, without_torc
         assert (outcome, detail.startswith("over TCP")) == ("passed", not has_torch)
 
 
+ONE_GPU = """
+import os, pathlib, runpy, socket, sys, torch, torch.distributed as dist
+def communicator(store, rank, size):
+    store.set(str(rank), os.environ.get("NCCL_HOSTID", socket.gethostname()))
+    is_shared, gloo = store.get("0") == store.get("1"), dist.ProcessGroupGloo(store, rank, size)
+    gloo.barrier().wait()
+    if is_shared or os.environ["MISUSED"]:
+        raise dist.DistBackendError("NCCL error in: NCCLUtils.cpp:93, invalid usage\\nncclInvalidUsage")
+    return gloo
+dist.ProcessGroupNCCL, torch.cuda.set_device, torch.Tensor.to = communicator, id, lambda x, _: x
+torch.version.cuda, torch.cuda.init, torch.cuda.device_count = "13", int, lambda: 1
+pathlib.Path.glob = lambda *_: ["nvidia0"]
+runpy.run_path(sys.argv.pop(1), run_name="__main__")
+"""
+
+
+@pytest.mark.parametrize(("misused", "outcome"), [("", "passed"), ("1", "inconclusive")])
+def test_two_hosts_that_share_a_gpu_sum_over_nccl(tmp_path, monkeypatch, misused, outcome):
+    """The stand-in refuses two ranks of one host on one GPU, as NCCL does."""
+    pytest.importorskip("torch")
+    monkeypatch.setenv("MISUSED", misused)
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    monkeypatch.delenv("CUDA_VISIBLE_DEVICES", raising=False)
+    (python := tmp_path / "python").write_text(f"#!{sys.executable}\n{ONE_GPU}")
+    python.chmod(0o755)
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        on = partial(processes, port=free.getsockname()[1], diagnosis_python=str(python))
+    ends = results((on("a"), job.Test("t", "peer", "b")), (on("b"), job.Test("t", "peer", "a")))
+    assert [(found, "NCCL" in detail) for found, detail in ends] == [(outcome, True)] * 2
+
+
 def test_an_exchange_with_nobody_fails():
     tester, test = core.Tester([]), job.Test("t", "peer", "b", peer_is_ready=True)
 

@@ -2,6 +2,7 @@
 
 import os
 import runpy
+import threading
 
 import device
 import stand_in_nccl
@@ -17,4 +18,5 @@ world.World.reduces_over_nccl = property(lambda _: True, lambda *_: None)
 state.State.devices = lambda _: {torch.device("cpu")}
 # Even the first call waits for the sums, as a script's own `torch.cuda.synchronize()` would.
 state.State.settle = lambda *_, **__: stream.work.join()
+torch.cuda._sleep = lambda _: stream.work.put(threading.Event().wait)
 runpy.run_path(os.environ["SCRIPT"])

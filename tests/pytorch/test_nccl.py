@@ -70,6 +70,36 @@ def test_a_twin_that_stops_as_the_group_forms_hangs_nobody(run, tmp_path, monkey
     assert {end["backend"] for end in ends} == {"Nccl"}
 
 
+STALLS = """
+import sys, torch, firstfault.torch
+from firstfault.torch.transport import averaging
+def exchange(*given, plain=averaging._exchange_reports):
+    reports = plain(*given)
+    if (job.replica, job.step) == (1, 5):
+        torch.cuda._sleep(10**11)
+    return reports
+averaging._exchange_reports = exchange
+torch.manual_seed(0)
+job, model = firstfault.torch.join(sys.argv[1]), torch.nn.Linear(2, 2)
+job.track(model, torch.optim.SGD(model.parameters()))
+for step in job.steps(10**6):
+    with step:
+        model(torch.ones(2) * step.batch).sum().backward()
+        model.weight.grad /= 2  # so that its sum begins only after the reports
+    if step.number == 5:
+        print("trained on with", step.members, flush=True)
+"""
+
+
+@pytest.mark.job
+def test_a_rank_whose_stream_stalls_ahead_of_its_sum_is_named_alone(run, tmp_path, monkeypatch):  # noqa: F811
+    monkeypatch.setenv("SCRIPT", str(script(tmp_path, STALLS)))
+    flags = "--elastic", "--local-hosts=2", "--collective-timeout=8"
+    job = run(*flags, ON_STAND_IN, tmp_path / "checkpoints")
+    assert "Verdict: attributed node1:" in until(lambda: job.told("Verdict"))[0]
+    until(lambda: "trained on with (0,)" in job.output)
+
+
 HANGS = """
 import sys, time, torch, firstfault.torch
 torch.manual_seed(0)

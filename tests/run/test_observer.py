@@ -153,6 +153,13 @@ def test_an_aborted_operation_is_not_complete(rank, monkeypatch, lag_s, then):
     assert rank.seen() == (*then, {})
 
 
+def test_nor_is_an_asynchronous_one_that_the_watchdog_then_calls_a_success(rank, monkeypatch):
+    monkeypatch.setattr(cuda, "WATCHDOG_LAG_S", -1)
+    rank.call(work=(work := Work()))
+    intercept._abort(lambda _: work.result.set_result(cuda.SUCCESS), rank.group)
+    assert rank.seen() == ("failed", [(ALL, 1)], {})
+
+
 def test_a_launch_that_is_refused_takes_no_number(rank):
     with pytest.raises(ZeroDivisionError):
         rank.observer.operate(rank.group, "allreduce", -1, -1, 0, lambda: 1 / 0)

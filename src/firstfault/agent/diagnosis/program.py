@@ -25,6 +25,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from datetime import timedelta
 from functools import partial
+from ipaddress import ip_address
 from pathlib import Path
 from typing import Any
 
@@ -40,6 +41,7 @@ _OF_A_DEVICE = (
     "uncorrectable", "launch failure", "illegal memory access", "illegal instruction",
     "CUDA error: unknown error", "CUBLAS_STATUS_EXECUTION_FAILED",
 )  # fmt: skip
+_OF_A_SETTING = ("ncclInvalidUsage", "ncclInvalidArgument")
 
 Result = tuple[str, str]
 Say = Callable[[str], None]
@@ -155,6 +157,9 @@ def _sum_with_peer(link: socket.socket, rank: int, say: Say) -> str:
     say("began")
     dist, limit = torch.distributed, timedelta(seconds=TRANSFER_S)
     here, there = link.getsockname()[0], link.getpeername()[0]
+    if here == there or ip_address(there).is_loopback:
+        # Both are on one machine, and NCCL lets them share a GPU only as ranks of different hosts.
+        os.environ.update(NCCL_HOSTID=f"end{rank}", NCCL_SOCKET_IFNAME="lo", NCCL_IB_DISABLE="1")
     try:
         if rank == 0:
             store = dist.TCPStore(here, 0, 2, True, limit, wait_for_workers=False)
@@ -168,6 +173,8 @@ def _sum_with_peer(link: socket.socket, rank: int, say: Say) -> str:
         if not gpus:
             _sum_over_gloo(torch, store, here, rank)
     except RuntimeError as error:
+        if any(words in str(error) for words in _OF_A_SETTING):
+            raise
         raise Failed(f"a collective failed: {_quoted(error)}") from error
     _swap(link, 0)  # a pass on either host is then a pass on both
     return f"over NCCL, from each of {gpus} GPUs" if gpus else "over Gloo"

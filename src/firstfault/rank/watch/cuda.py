@@ -6,7 +6,8 @@ tells the tracker what the device has passed, and which operation it is in.
 
 - The first mark is an event. Until it fires, the device is busy with the rank's own work.
 - For an asynchronous operation, the second is its result, which PyTorch's watchdog fills in. That
-  keeps no tensor alive, and tells success from failure, unlike `Work.is_completed`.
+  keeps no tensor alive, and tells success from failure, unlike `Work.is_completed`. But the
+  watchdog calls whatever the script has aborted a success.
 - A blocking operation and a replayed graph have no Work, so theirs is an event. It also fires when
   a communicator is aborted, so it counts only if the group has no error afterwards.
 
@@ -109,7 +110,7 @@ class Queue:
         while count:
             last = launches[count - 1]
             try:
-                if last.has_ended() and (last.end is None or not self._has_error()):
+                if last.has_ended() and not self._may_be_cut_short(last):
                     break
             except RuntimeError:
                 has_failed = True
@@ -142,6 +143,11 @@ class Queue:
 
     def _live_groups(self) -> list[Group]:
         return [found for group in self._groups if (found := group())]
+
+    def _may_be_cut_short(self, launch: Launch) -> bool:
+        if launch.end is not None:
+            return self._has_error()
+        return any(group.aborted_at_s for group in self._live_groups())
 
     def _has_error(self) -> bool:
         return any(

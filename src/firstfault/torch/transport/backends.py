@@ -34,6 +34,8 @@ class Backend(Protocol):
     # Since when a device has been in the present operation, and otherwise infinity. A script that
     # waits for its whole device then waits for twins.
     on_device_since_s: float
+    # The device has yet to come to the present operation, so no twin is holding it up.
+    is_device_behind: bool
 
     def home(self, device: torch.device) -> torch.device:
         """Where a tensor from this device must be for an operation."""
@@ -56,7 +58,7 @@ class Backend(Protocol):
 class Gloo:
     """It sees only host memory, so no CUDA stream of the script's can matter to it."""
 
-    on_device_since_s = inf
+    on_device_since_s, is_device_behind = inf, False
 
     def __init__(self, host: str, exchange: Exchange, index: int, size: int) -> None:
         self.host, self.index, self.size = host, index, size

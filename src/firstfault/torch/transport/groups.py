@@ -119,6 +119,11 @@ class Group:
             inf if self.is_over or (backend := self._backend) is None else backend.on_device_since_s
         )
 
+    @property
+    def is_device_behind(self) -> bool:
+        """Also once the group is over, since an abort frees no stream that has stalled."""
+        return (backend := self._backend) is not None and backend.is_device_behind
+
     def connect(self, cards: Mapping[int, bytes]) -> None:
         with self._changed:
             self._cards = cards

@@ -12,7 +12,8 @@ What NCCL does, and what follows from it:
 - Kernels of two communicators can deadlock if ranks launch them in different orders. So the
   script's own thread launches each operation, which never blocks it.
 - A kernel spins until every twin has launched its own. Whoever waits for the whole device meanwhile
-  waits for them, so the rank's position must say so.
+  waits for them, so the rank's position must say so. Until its device has come to the kernel, a
+  rank waits for nobody, however far ahead its CPU is.
 - PyTorch ends a process whose communicator has failed, unless it is told not to.
 """
 
@@ -65,7 +66,7 @@ class Nccl:
         """Returns once every twin has connected."""
         self._gloo, self._device = gloo, device
         self.gather, self.swap, self.break_calls = gloo.gather, gloo.swap, gloo.break_calls
-        self.on_device_since_s = inf
+        self.on_device_since_s, self.is_device_behind = inf, False
         self._given_up = threading.Event()
         allow_calls_during_captures()
         torch.cuda.set_device(device)
@@ -119,8 +120,9 @@ class Nccl:
         ended.record(stream)
 
         def wait() -> None:
+            self.is_device_behind = True
             reached.synchronize()
-            self.on_device_since_s = time.monotonic()
+            self.on_device_since_s, self.is_device_behind = time.monotonic(), False
             ended.synchronize()
             self.on_device_since_s = inf
             self._check()

@@ -246,8 +246,9 @@ class Runtime:
         self.mesh.loop.call_later(RESEND_S, self._resend)
 
     def _look_at_device(self) -> None:
-        if self._groups:
-            self.position.note_early_sum(self._groups[-1].on_device_since_s)
+        if known := self._groups:
+            self.position.note_early_sum(known[-1].on_device_since_s)
+            self.position.note_device(any(each.is_device_behind for each in known))
         self.mesh.loop.call_later(LOOK_S, self._look_at_device)
 
     def _receive(self, host: str, message: Message) -> None:
