@@ -257,3 +257,24 @@ def test_ddp_averages_a_head_that_only_steps_before_the_checkpoint_used(job):
     for total in (1, 2):
         done = job(script, total, hosts=1, flags=["--nproc-per-node=2", "--tp=2"])
     assert [each["gradient"] for each in done.notes] == [0.5, 0.5]
+
+
+def test_an_optimizer_of_slices_that_are_no_leaves_trains_and_resumes(job):
+    """Megatron's distributed optimizer holds such slices of weights that are in 32 bits."""
+    script = """
+        torch.nn.init.zeros_(model.weight)
+        optimizer.param_groups[0].update(params=[part := model.weight.view(-1)[:1]], momentum=0.5)
+        job.track(model, optimizer)
+        for step in job.steps(int(sys.argv[1]), manual=True):
+            with step:
+                model.zero_grad(), optimizer.zero_grad()
+                model(torch.ones(2) * step.batch).sum().backward()
+                step.reduce()
+                part.grad = model.weight.grad.view(-1)[:1]
+                optimizer.step()
+        note(weight=model.weight[0].tolist())
+    """
+    for total, weight in ((1, -0.005), (2, -0.0325)):
+        assert [each["weight"] for each in job(script, total).notes] == [
+            [pytest.approx(weight), 0]
+        ] * 2
