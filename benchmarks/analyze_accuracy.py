@@ -3,7 +3,7 @@
     python -m benchmarks.analyze_accuracy [--runs 1020] [--first-seed 150000]
 
 An answer is right, holds the truth (every culprit is a candidate), leaves a culprit out, or names
-an innocent. The kinds of tests/analyze/outright.py also check the claim.
+an innocent. The kinds of tests/analyze/judge/outright.py also check the claim.
 """
 
 import random

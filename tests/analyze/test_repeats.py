@@ -4,9 +4,9 @@ import random
 
 import pytest
 
-from firstfault.analyze.logfile import Log, condense
-from firstfault.analyze.repeats import Repeats
-from firstfault.analyze.who import NOBODY, Labels
+from firstfault.analyze.read.logfile import Log, condense
+from firstfault.analyze.read.repeats import Repeats
+from firstfault.analyze.read.who import NOBODY, Labels
 from firstfault.evidence.logs.classify import Classifier
 from tests.analyze.collected import INCIDENTS
 from tests.analyze.wrapped import COLLECTORS, STORIES

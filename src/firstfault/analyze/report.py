@@ -8,10 +8,12 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from firstfault.analyze import doubts, evidence, jobfile, listings, names, outright, runs, zones
-from firstfault.analyze.collect import JOB_FILE, Collected, Skipped, collect
-from firstfault.analyze.identities import Identities
-from firstfault.analyze.layout import UNNAMED
+from firstfault.analyze.judge import doubts, evidence, outright
+from firstfault.analyze.place import listings, names, other_runs, zones
+from firstfault.analyze.place.identities import Identities
+from firstfault.analyze.place.layout import UNNAMED
+from firstfault.analyze.read import jobfile
+from firstfault.analyze.read.collect import JOB_FILE, Collected, Skipped, collect
 from firstfault.attribution import postmortem, rules
 from firstfault.attribution.bundle import Bundle
 from firstfault.attribution.case import name_hosts, name_ranks
@@ -73,7 +75,7 @@ def analyze(*sources: Path, job_file: Path | None = None, patterns: Sequence[str
     names.reread_paths(collected.logs, described.hosts if described else ())
     zones.restamp(collected.logs)
     suspects = outright.rerun_suspects(collected.logs)
-    runs.keep_one_run(collected)
+    other_runs.keep_one_run(collected)
     unplaced = listings.sift(collected, described)
     identities = Identities(collected, described)
     found = evidence.assemble(collected, identities, suspects, unplaced)

@@ -57,7 +57,7 @@ def analyze(
     A kernel log needs its host in its path, and a dump's name must end in its rank.
     """
     from firstfault.analyze import report
-    from firstfault.analyze.jobfile import BadJobFile
+    from firstfault.analyze.read.jobfile import BadJobFile
 
     site_patterns = _read_patterns(pattern_files)
     gc.disable()  # one short run that keeps nearly all that it makes
