@@ -16,6 +16,7 @@ import uvloop
 from firstfault.agent.shell import follow as follow_module
 from firstfault.agent.shell import host as host_module
 from firstfault.agent.shell.follow import START, FileFollower, KernelFollower, backlog
+from firstfault.evidence.events import LOG_GAP, UNDATED
 from firstfault.job.view import View
 from tests.agent.driver import PORT_DOWN, XID_79, orders
 from tests.agent.test_host import cluster_in
@@ -114,6 +115,7 @@ def test_overwritten_kernel_records_are_counted_even_across_a_restart(tmp_path, 
             await cluster.start("s0")
             await until(lambda: len(cluster.found(";record")) == 4)
             assert skipped(cluster) == [f"{n} {host_module.OVERWRITTEN}" for n in (7, 100)]
+            await until(lambda: sum(each.kind == LOG_GAP for each in cluster.events.values()) == 2)
 
     devices = []
     monkeypatch.setattr(host_module, "follow", open_device)
@@ -175,7 +177,9 @@ def test_a_gpu_that_died_between_a_reboot_and_the_agents_start_counts(
     uvloop.run(scenario())
 
 
-def is_broken_after_a_reboot(folder, monkeypatch, name, record, is_released=False):
+def after_a_reboot(folder, monkeypatch, name, record, is_released=False):
+    """Whether the host is then "broken", or to be "tested", or neither."""
+
     async def scenario():
         async with cluster_in(folder, logs=[folder / "monitor.log"]) as cluster:
             (log := folder / name).parent.mkdir(exist_ok=True)
@@ -189,11 +193,14 @@ def is_broken_after_a_reboot(folder, monkeypatch, name, record, is_released=Fals
                     f"{record}\n" + "Linux version 6.8\n" * ("kern" in name) + f"{PORT_DOWN}\n"
                 )
             monkeypatch.setattr(host_module, "boot_id", lambda: "the next")
-            await cluster.start("s0")
+            agent = await cluster.start("s0")
             cluster.tell("s0", orders(2, released={"s0": 2} if is_released else {}))
             await until(lambda: cluster.beats["s0"].slot == 2)
             assert not cluster.beats["s0"].unplugged
-            return cluster.beats["s0"].broken
+            await agent.finish(60)
+            if cluster.beats["s0"].broken:
+                return "broken"
+            return "tested" if UNDATED in (each.kind for each in cluster.events.values()) else ""
 
     return uvloop.run(scenario())
 
@@ -203,7 +210,10 @@ def is_broken_after_a_reboot(folder, monkeypatch, name, record, is_released=Fals
 def test_a_reboot_voids_no_unread_record_but_a_release_does(
     tmp_path, monkeypatch, name, is_released
 ):
-    assert is_broken_after_a_reboot(tmp_path, monkeypatch, name, XID_79, is_released) != is_released
+    monkeypatch.setattr(psutil, "boot_time", lambda: time.time() - 60)
+    dated = f"{datetime.fromtimestamp(psutil.boot_time() - 5).astimezone()} {XID_79}"
+    found = after_a_reboot(tmp_path, monkeypatch, name, dated, is_released)
+    assert (found == "broken") != is_released
 
 
 @pytest.mark.parametrize("name", ["monitor.log", "s0/kern.log"])
@@ -211,7 +221,14 @@ def test_a_reboot_voids_no_unread_record_but_a_release_does(
 def test_a_record_from_long_before_the_boot_convicts_nobody(tmp_path, monkeypatch, name, before_s):
     monkeypatch.setattr(psutil, "boot_time", lambda: time.time() - 60)
     dated = f"{datetime.fromtimestamp(psutil.boot_time() - before_s)} {XID_79}"
-    assert is_broken_after_a_reboot(tmp_path, monkeypatch, name, dated) == (before_s == 120)
+    expected = {120: "broken", 7200: "tested"}.get(before_s, "")  # it may be of another zone
+    assert after_a_reboot(tmp_path, monkeypatch, name, dated) == expected
+
+
+def test_nor_does_it_get_its_host_tested_if_it_names_its_zone(tmp_path, monkeypatch):
+    monkeypatch.setattr(psutil, "boot_time", lambda: time.time() - 60)
+    dated = f"{datetime.fromtimestamp(psutil.boot_time() - 7200).astimezone()} {XID_79}"
+    assert after_a_reboot(tmp_path, monkeypatch, "monitor.log", dated) == ""
 
 
 @pytest.mark.parametrize("name", ["monitor.log", "s0/kern.log"])
@@ -223,7 +240,9 @@ def test_a_record_from_long_before_the_boot_convicts_nobody(tmp_path, monkeypatc
     ],
 )
 def test_any_gpus_record_outlasts_a_reboot(tmp_path, monkeypatch, name, record, counts):
-    assert is_broken_after_a_reboot(tmp_path, monkeypatch, name, f"s0 kernel: {record}") == counts
+    monkeypatch.setattr(psutil, "boot_time", lambda: time.time() - 60)
+    dated = f"{datetime.fromtimestamp(psutil.boot_time() - 5).isoformat()} s0 kernel: {record}"
+    assert after_a_reboot(tmp_path, monkeypatch, name, dated) == "broken" * counts
 
 
 @pytest.mark.parametrize("east_h", [-8, 0, 5.5])
@@ -241,12 +260,12 @@ def test_a_logs_last_line_shows_its_zone(tmp_path, monkeypatch, east_h, before_s
     assert len(uvloop.run(scenario())) == (before_s < 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an old record leaves the same log")
-def test_a_log_that_ends_with_no_date_keeps_its_new_record(tmp_path, monkeypatch):
-    """Its zone is two hours west. A record from two hours before the boot reads the same."""
+@pytest.mark.parametrize("east_h", [-2, 2])
+def test_a_log_that_ends_with_no_date_keeps_its_new_record(tmp_path, monkeypatch, east_h):
+    """A record from before a repair, in yet another zone, reads the same."""
     monkeypatch.setattr(psutil, "boot_time", lambda: time.time() - 60)
-    dated = f"{datetime.fromtimestamp(psutil.boot_time() - 7200)} {XID_79}"
-    assert is_broken_after_a_reboot(tmp_path, monkeypatch, "monitor.log", dated)
+    dated = f"{datetime.fromtimestamp(psutil.boot_time() + east_h * 3600)} {XID_79}"
+    assert after_a_reboot(tmp_path, monkeypatch, "monitor.log", dated) == "tested"
 
 
 @pytest.mark.parametrize("why_not", ["it names its zone", "it was rotated since"])
@@ -296,9 +315,35 @@ def test_a_reboot_resets_a_gauge_though_no_zero_is_shown(tmp_path, monkeypatch, 
     uvloop.run(scenario())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a broken host leaves the same log")
-def test_an_undated_record_from_before_a_repair_convicts_nobody(tmp_path, monkeypatch):
-    assert not is_broken_after_a_reboot(tmp_path, monkeypatch, "monitor.log", XID_79)
+@pytest.mark.parametrize("name", ["monitor.log", "s0/kern.log"])
+@pytest.mark.parametrize("is_released", [False, True])
+def test_an_undated_record_from_before_a_repair_convicts_nobody(
+    tmp_path, monkeypatch, name, is_released
+):
+    assert after_a_reboot(tmp_path, monkeypatch, name, XID_79, is_released) == "tested"
+
+
+def test_one_whose_place_in_the_log_is_after_the_boot_convicts(tmp_path, monkeypatch):
+    lines = f"Linux version 6.8\n{XID_79}"
+    assert after_a_reboot(tmp_path, monkeypatch, "monitor.log", lines) == "broken"
+
+
+def test_a_log_that_was_rotated_out_of_its_folder_gets_its_host_tested(tmp_path):
+    async def scenario():
+        async with cluster_in(tmp_path, logs=[log]) as cluster:
+            (await cluster.start("s0")).close()
+            with log.open("a") as file:
+                file.write(f"{XID_79}\n")
+            log.rename(tmp_path / "elsewhere")
+            log.write_text("started again\n")
+            await cluster.start("s0")
+            cluster.tell("s0", orders())
+            await until(lambda: LOG_GAP in (each.kind for each in cluster.events.values()))
+            assert not cluster.faults()
+
+    (tmp_path / "log").mkdir()
+    (log := tmp_path / "log/monitor.log").write_text("started\n")
+    uvloop.run(scenario())
 
 
 @pytest.mark.parametrize("agent_runs", [True, False], ids=["running", "with no agent"])

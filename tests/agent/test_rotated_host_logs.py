@@ -193,17 +193,18 @@ def test_a_log_whose_name_only_begins_alike_is_not_read(tmp_path, suffix, start)
     assert read_around(log, change, restarts=False, start=start) == (log.lines, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing says where it went")
-def test_a_file_that_was_rotated_out_of_the_logs_folder_is_read(tmp_path):
+@pytest.mark.parametrize("unread", [0, 1])
+def test_a_file_that_was_rotated_out_of_the_logs_folder_is_told_of_as_a_gap(tmp_path, unread):
+    """Nothing shows whether it had a line that was not read."""
     (tmp_path / "log").mkdir()
     (log := Log(tmp_path / "log")).write(1)
 
     def change():
-        log.write(1)
+        log.write(unread)
         log.path.rename(tmp_path / "kern.log.1")
         log.write(1)
 
-    assert read_around(log, change)[0] == log.lines
+    assert read_around(log, change) == ([log.lines[0], log.lines[-1]], 1)
 
 
 def test_an_archived_file_hides_no_later_one(tmp_path):
@@ -237,7 +238,7 @@ def test_a_first_reader_of_an_empty_log_skips_what_the_rotated_one_held(
 def test_only_the_end_of_a_long_backlog_is_sifted_and_the_rest_is_told_of(tmp_path):
     async def scenario():
         (log := Log(tmp_path)).write(100_001)
-        news, _ = backlog(log.path, START, bool, lambda: losses.append(1))
+        news = backlog(log.path, START, bool, lambda: losses.append(1)).undated
         await asyncio.sleep(0)
         assert (len(news), news[-1], losses) == (100_000, log.lines[-1], [1])
 

@@ -67,7 +67,7 @@ def site(tmp_path):
         ask = WantCopies(1, "h0", posting.stream(posted), tuple(texts))
         held = [each for lane in lanes.values() for each in lane.with_hardware_of("h0")]
         stored = [replace(copy, text=texts[line]) for line, copy in copies.find([ask], held)[0]]
-        return posting.voided(posted, stored, state), stored
+        return posting.voided(stored, state), stored
 
     def events(posted):
         return posting.events(posted, 0, state.slot, next(clock_ns), *copies_of(posted))
@@ -98,11 +98,12 @@ def test_a_released_record_convicts_in_no_post_and_hides_no_later_one(site, stam
     assert site.post("b", first, second, third) == [third]
 
 
-def test_a_second_fault_that_reads_like_the_first_convicts_after_each_release(site):
-    for name in "abcdef":
-        assert site.post(name, LINK, XID) == [LINK, XID]
+def test_a_second_fault_that_reads_like_the_first_starts_a_diagnosis_after_each_release(site):
+    assert site.post("a", LINK, XID) == [LINK, XID]
+    for name in "bcdef":
         site.record(records.Release(("h0",)))
-        assert site.post(name, LINK, XID) == [] and not site.is_in_doubt(name, LINK, XID)
+        assert site.is_in_doubt(name, LINK, XID) and site.post(name, LINK, XID) == []
+    assert site.post("a", LINK, XID) == [] and not site.is_in_doubt("a", LINK, XID)
 
 
 def test_a_line_with_no_stamp_that_comes_in_every_round_convicts_only_once(site):
@@ -119,11 +120,10 @@ def test_a_line_with_no_stamp_that_its_monitor_repeats_only_starts_a_diagnosis(s
     assert site.post("c", other := XID.replace("3b", "5e")) == [other]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a second fault is posted just so")
 def test_a_line_with_no_stamp_that_is_first_sent_again_after_its_release_convicts_nobody(site):
     site.post("a", XID)
     site.record(records.Release(("h0",)))
-    assert site.post("b", XID) == []
+    assert site.is_in_doubt("b", XID) and site.post("b", XID) == []
 
 
 def test_only_a_line_that_a_copy_would_void_waits_for_stores_that_are_down(site):

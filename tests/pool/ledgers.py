@@ -2,7 +2,6 @@
 
 from firstfault import records
 from firstfault.job.diagnosis import Conclusion
-from firstfault.recovery import repeats
 from firstfault.report.history import History
 
 
@@ -13,8 +12,6 @@ def diagnose(cluster, paths=(), **outcomes):
     aside = {host: records.Aside("quarantined", "it failed") for host in failed}
     number = cluster.state.hosts.diagnoses.count
     cluster.apply(records.Diagnosed(number, conclusions, aside=aside, paths=paths))
-    if repeat := repeats.after_the_tests(cluster.state, cluster.wall_ns):
-        cluster.apply(repeat)
 
 
 def refill(cluster):

@@ -7,6 +7,7 @@ from firstfault.agent.core import tester
 from firstfault.agent.core.contract import RunTest
 from firstfault.coordinator.decider.core import Decider
 from firstfault.effects import Send
+from firstfault.evidence.batch import seal
 from firstfault.evidence.positions import Probe
 from firstfault.job import diagnosis
 from firstfault.wire.messages import Ask
@@ -65,6 +66,9 @@ class PoolSite(Site):
                 self._history.apply(value)
                 self._values.append(value)
                 self.on_record(records.decode(value).record)
+
+    def tell(self, event):
+        self._decider.on_batch(seal([event]), self._now())
 
     def on_record(self, record):
         self.chosen.append(record)

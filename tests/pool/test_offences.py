@@ -108,22 +108,30 @@ def test_an_absence_under_an_earlier_format_still_counts():
     assert cluster.state.host_state("h3") == "quarantined"
 
 
-@pytest.mark.parametrize(
-    ("other", "state"),
-    [("failed", "probation"), ("inconclusive", "probation"), ("passed", "quarantined")],
-)
-def test_an_ambiguous_second_origin_waits_for_the_other_suspects_tests(other, state):
+@pytest.mark.parametrize("other", ["failed", "inconclusive", "passed"])
+def test_an_ambiguous_second_origin_keeps_no_host_out_that_passes(other):
     cluster = back_after(HANG)
     cluster.fail(either("h2", "h3"))
     assert cluster.state.host_state("h3") == "fenced"
     diagnose(cluster, h2=other, h3="passed")
     cluster.apply(records.End("stopped"))
-    assert (cluster.state.host_state("h3"), "h3" in to_be_drained(cluster)) == (state, False)
+    assert (cluster.state.host_state("h3"), "h3" in to_be_drained(cluster)) == ("probation", False)
 
 
-def test_a_host_that_was_kept_out_in_doubt_is_drained_once_it_fails_a_test():
+def test_nor_does_an_ambiguous_first_one_but_the_next_two_that_are_its_own_do():
     cluster = back_after(either("h2", "h3"))
     cluster.fail(HANG)
+    diagnose(cluster, h3="passed")
+    assert cluster.state.host_state("h3") == "probation"
+    refill(cluster)
+    cluster.fail(HANG)
+    assert cluster.state.host_state("h3") == "quarantined"
+
+
+def test_a_host_that_an_earlier_release_kept_out_in_doubt_is_drained_once_it_fails_a_test():
+    cluster = back_after(either("h2", "h3"))
+    kept_out = {"h3": records.Aside("quarantined", "again", 1, in_doubt=True)}
+    cluster.apply(records.Close((records.Closing(1, "replaced", "", kept_out),)), format=6)
     cluster.apply(records.End("stopped"))
     assert (cluster.state.host_state("h3"), to_be_drained(cluster)) == ("quarantined", [])
     diagnose(cluster, h3="failed")
@@ -197,7 +205,6 @@ def test_a_host_that_was_tested_unfenced_and_failed_with_the_spares_waits_for_a_
     assert "h3" in pool.state.pool()
 
 
-@pytest.mark.xfail(strict=True, reason="a host that hides its fault leaves the same record")
 def test_two_ambiguous_verdicts_that_share_a_sound_host_do_not_keep_it_out():
     cluster = back_after(either("h2", "h3"))
     cluster.fail(either("h3", "h5"))
@@ -237,12 +244,12 @@ def test_an_outage_that_took_the_coordinator_too_is_not_the_first_hosts_to_boot(
     assert (site.state.incidents[1].closing.how, site.drained) == ("confirmed", [])
 
 
-def test_the_decider_keeps_the_shared_suspect_out_before_a_refill_can_take_it():
+def test_the_decider_gives_the_shared_suspect_a_place_again_once_it_has_passed():
     site = PoolSite.training(spares=0, pp=1)
     for number, suspects in enumerate([either("h2", "h3"), either("h3", "h5")], 1):
         supply = Supply(wall_ns=site._now().wall_ns)
         plan = Planner(site.state, supply, {number: suspects}).for_failure()
         site.choose(records.Ruling(suspects, b"", plan))
         site.wait(15)
-    assert (list(site.state.aside), site.runs("h3"), site.drained) == (["h3"], False, [])
-    assert site.state.host_state("h3") == "quarantined"
+    assert (list(site.state.aside), site.runs("h3"), site.drained) == ([], True, [])
+    assert site.outcomes("h3") == ["passed"] * 2

@@ -95,10 +95,10 @@ def test_nor_does_one_that_cost_no_plan():
 
 @pytest.mark.parametrize(
     ("second", "outcomes", "quarantined"),
-    [(("h3", "h5"), {}, ["h3"]), (("h2", "h3"), {}, []), (("h3", "h5"), {"h2": "failed"}, ["h2"])],
+    [(("h3", "h5"), {}, []), (("h2", "h3"), {}, []), (("h3", "h5"), {"h2": "failed"}, ["h2"])],
     ids=["the one in common", "the same two", "the first was the other's"],
 )
-def test_two_ambiguous_origins_count_only_if_they_single_a_host_out(second, outcomes, quarantined):
+def test_two_ambiguous_origins_quarantine_only_a_host_that_fails(second, outcomes, quarantined):
     cluster = back_after(either("h2", "h3"), **outcomes)
     cluster.fail(either(*second))
     diagnose(cluster, **dict.fromkeys(second, "passed"))

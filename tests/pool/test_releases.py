@@ -1,12 +1,14 @@
 """A release is of the records that were known. A host that was away at it is tested."""
 
 import pytest
+from msgspec.structs import replace
 
 from firstfault import records
 from firstfault.agent.core.contract import Memory
 from firstfault.evidence.events import COVERED
 from tests.agent.driver import XID_79, Driver, orders
 from tests.decider.site import Site
+from tests.pool.site import PoolSite
 
 
 def test_a_release_is_of_the_lines_before_it_and_not_of_those_after():
@@ -60,13 +62,27 @@ def test_a_host_that_missed_its_release_gets_no_place_untested(leaves, state):
     assert list(site.state.hosts.diagnoses.queue) == (["spare0"] if state == "fenced" else [])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one from before it reads the same")
-def test_a_line_that_came_after_the_release_while_its_agent_was_down_convicts():
+def told_after(*history):
+    """By the next agent. Its log holds the lines that came while none ran, and not the release."""
     driver = Driver(host="s0", memory=Memory(slot=1))
-    driver.do("on_lines", [XID_79])
+    driver.do("on_lines", [each for each in history if each != "release"])
     driver.do("on_message", "c0", orders(5, released={"s0": 5}))
     driver.wait(1)
-    assert driver.beat.broken
+    return driver.beat.broken, driver.events()
+
+
+@pytest.mark.parametrize("fails", [False, True], ids=["repaired", "broken since"])
+def test_a_line_from_either_side_of_a_release_that_its_agent_missed_gets_its_host_tested(fails):
+    is_broken, events = told_after("release", XID_79) if fails else told_after(XID_79, "release")
+    assert (is_broken, events) == told_after(XID_79, "release") and not is_broken
+    site = PoolSite.training()
+    site.ask(records.Evict(("spare0",)))
+    site.ask(records.Release(("spare0",)))
+    site.failing.update(["spare0"] * fails)
+    (covered,) = (each for each in events if each.kind == COVERED)
+    site.tell(replace(covered, host="spare0", slot=site.state.slot))
+    site.wait(10)
+    assert site.state.host_state("spare0") == ("quarantined" if fails else "probation")
 
 
 @pytest.mark.parametrize(

@@ -17,6 +17,8 @@ SYMPTOM_ROLES: tuple[Role, ...] = ("link", "symptom")  # trouble that may have b
 ERROR_ROLES: tuple[Role, ...] = ("hardware", "software", *SYMPTOM_ROLES)
 LINK_ERROR = "nvlink_error"
 COVERED = "covered_record"  # a fatal line that a release has voided, though it may be the later
+UNDATED = "undated_record"  # a fatal line that may be from before a repair, or from after it
+LOG_GAP = "log_gap"  # some of the host's own log was never read, and may have held a fatal line
 LAST_POSITIONS = "last"  # the kind of the report that an agent makes as it stops ranks
 
 Cause = Literal[

@@ -192,6 +192,8 @@ class Conductor:
         fenced = [h for h in idle if is_fenced(aside.get(h)) and not roster.beats[h].unplugged]
         reached = self._reached([h for h in fenced if aside[h].standing == "suspect"], now_s)
         ready = spares.union(h for h in fenced if self._waited_s(h, now_s) >= PATIENCE_S)
+        if not self._state.running:  # the last job's holders are no spares, and are as idle
+            ready.update(h for h in idle if h not in aside and not queue[h].incident)
         others = (h for h in idle if h not in reached and (queue[h].requested or h in ready))
         return [*(host for host in fenced if host in reached), *others]
 

@@ -31,18 +31,15 @@ class Hosts:
         self.removed: frozenset[str] = frozenset()  # from the pool, so they cannot offer themselves
         self.standings = Standings()
         self.released: dict[str, int] = {}  # host -> the slot of an operator's latest release
-        self.releases: dict[str, list[int]] = {}  # of all of them
         self.lately_released: dict[str, int] = {}  # the latest's stamp, unless it was missed
         self.unrecorded: set[str] = set()  # of which it knew no fatal record
         self.echoed: dict[str, int] = {}  # host -> the stamp up to which link errors are explained
         self.diagnoses = Diagnoses()
         self.paths: dict[tuple[str, str], int] = {}  # that are dead, and when that was found
-        self.explained: set[int] = set()  # incidents that a diagnosis put down to a host or a path
         self.outages = Outages()
-        # Hosts that have returned to the pool and run no ranks since, and from which incidents.
-        self.untried: dict[str, set[int | None]] = {}
         self.halted: dict[str, set[int]] = {}  # holder -> the incidents that wait for its tests
         self.reposted: dict[str, int] = {}  # host -> when a line that was posted again fenced it
+        self.answered: set[str] = set()  # the events for which a diagnosis has been queued
         self._wishes: dict[str, Wanted] = {}  # for the tests that no reason makes a host wait for
         self._echoes_to_ns: dict[str, int] = {}  # the part of `echoed` that dead GPUs explain
         self._links_passed: dict[str, int] = {}  # host -> the entry in which they last did
@@ -141,8 +138,6 @@ class Hosts:
                 self.paths = {p: at for p, at in self.paths.items() if not {*p} & {*record.hosts}}
                 if not record.automatic:
                     self.released.update(dict.fromkeys(record.hosts, slot))
-                    for host in record.hosts:
-                        self.releases.setdefault(host, []).append(slot)
                     self.unrecorded = self.unrecorded.difference(record.hosts) | {
                         *record.unrecorded
                     }
@@ -184,7 +179,6 @@ class Hosts:
 
     def place(self, holders: Collection[str]) -> None:
         """These are to start ranks now. An operator who asked for a test is not kept waiting."""
-        self.untried = {host: each for host, each in self.untried.items() if host not in holders}
         self._forget_wishes([h for h, w in self._wishes.items() if w.requested and h in holders])
 
     def settle(self, holders: Container[str], oldest_ns: int) -> None:
@@ -230,13 +224,14 @@ class Hosts:
     def _queue(self, record: records.QueueDiagnosis, wall_ns: int, requested: bool) -> None:
         wanted = Wanted(record.reason, slot=self._index)
         why = Aside("suspect", record.reason, returns=True)
+        self.answered.update(record.events)
         for host in record.hosts:
             if record.fenced:
                 doubt = Reason("doubt", record.reason, wall_ns, None, why, wanted=wanted)
                 self.standings.add(host, doubt)
                 self.lately_released.pop(host, None)
                 self.reposted.update({host: wall_ns} if requested else {})
-            else:
+            elif requested or host not in self._wishes:
                 self._wishes[host] = replace(wanted, requested=requested)
 
     def _conclude(self, record: records.Diagnosed, wall_ns: int) -> None:
@@ -245,10 +240,6 @@ class Hosts:
         self._links_passed.update(dict.fromkeys(record.links_to_ns, self._index))
         for host, found in record.conclusions.items():
             diagnosis, fences = self.diagnoses.conclude(host, record, wall_ns), self._fences(host)
-            wanted = diagnosis.wanted[host]
-            is_a_path = tuple(sorted((host, wanted.pair))) in record.paths
-            if wanted.incident and (found.outcome == "failed" or is_a_path):
-                self.explained.add(wanted.incident)
             if why := record.aside.get(host):
                 failure = Reason("diagnosis", why.reason, wall_ns, why.incident, why)
                 self.standings.add(host, failure)
@@ -258,7 +249,6 @@ class Hosts:
                 self._bring_back(host, FENCED, wall_ns)
 
     def _bring_back(self, host: str, standings: Collection[str], wall_ns: int) -> None:
-        self.untried[host] = {each.incident for each in self.standings.behind(host, standings)}
         self.standings.bring_back(host, standings, wall_ns)
         self.outages.end([host])
 

@@ -18,7 +18,6 @@ writers                         whose checkpoints a restart may load, after a re
 planner, placement              which replicas restart, and on which hosts
 healing, unstarted, retries     ranks that fail to heal or to start; when another try cannot help
 closings, sanctions             how a verdict closes, and what that means for its hosts
-repeats                         when a second origin quarantines a host
 fatal_records                   those that get no verdict
 returns, witnesses              how a host that was replaced comes back to the pool
 evictions                       those that wait, so as to roll nothing back

@@ -9,6 +9,8 @@
 | Is the same, but under observe-only | A reason that keeps its host out, and drains nothing |
 | Is of a link, and came as another host's GPU died | An *echo*, which counts for nothing |
 | Was in the backlog of an agent that was down at its release | A suspicion, until a test passes |
+| Is from around a reboot, and cannot be dated | Likewise |
+| May have been in a part of a log that was never read | A test, once its host is idle |
 
 Every other fatal record gets a verdict, whose closing sets the host aside. If no plan can be made
 there is no closing, and the host is set aside without one.
@@ -22,7 +24,7 @@ from firstfault import records
 from firstfault.attribution.records import LINK_MOMENT_S
 from firstfault.attribution.verdict import claim_of
 from firstfault.effects import Now
-from firstfault.evidence.events import COVERED, LINK_ERROR, Event
+from firstfault.evidence.events import COVERED, LINK_ERROR, LOG_GAP, UNDATED, Event
 from firstfault.evidence.positions import NotedRecord
 from firstfault.job.spec import Job
 from firstfault.pool.breaker import Breaker
@@ -34,6 +36,10 @@ ECHO_NS = 2 * 10**9  # by two hosts' clocks, as they read or as their heartbeats
 MAX_ROOTS = 64
 IN_A_BACKLOG = "it logged a fatal line while its agent was down, maybe after its release"
 
+_WHY_TESTED = {
+    UNDATED: "its log has a fatal line that cannot be dated, and may be from after its repair",
+    LOG_GAP: "a part of its log was never read, and may have held a fatal line",
+}
 _OF_A_DEAD_GPU = ("gpu_off_bus", "gsp_", "ecc_uncorrectable", "ecc_uncontained")
 
 
@@ -50,12 +56,15 @@ class FatalRecords:
         self._noting: dict[str, Event] = {}
         self._of_links: dict[str, Event] = {}
         self._covered: dict[str, Event] = {}
+        self._in_doubt: dict[str, Event] = {}  # by id, until a diagnosis is queued for it
         self._roots: deque[Event] = deque(maxlen=MAX_ROOTS)  # the latest of dead GPUs
         self._linked_at_s = -inf  # when a link's error was last news
 
     def add(self, event: Event, now_s: float) -> None:
         if event.kind == COVERED:
             _keep_latest(self._covered, event)
+        elif event.kind in _WHY_TESTED:
+            self._in_doubt[event.id] = event
         elif event.is_link_record:
             _keep_latest(self._of_links, event)
             self._linked_at_s = now_s
@@ -88,7 +97,7 @@ class FatalRecords:
             if not 0 < _link_ns(event) <= state.echoed.get(host, 0)
         }
         self._of_links = {h: e for h, e in self._of_links.items() if self._is_news(e)}
-        if record := self._echoes() or self._doubts():
+        if record := self._echoes() or self._doubts() or self._test_for(UNDATED):
             return record
         of_links = self._of_links if self._links_have_settled(now.mono_s) else {}
         fatal = {
@@ -112,7 +121,7 @@ class FatalRecords:
             closings=tuple({each.incident: each for each in closings if each}.values()),
         )
 
-    def next_note(self, now_s: float) -> records.SetAside | None:
+    def next_note(self, now_s: float) -> records.SetAside | records.QueueDiagnosis | None:
         """Call it after `next_record`. No verdict waits for this."""
         noted = {
             host: _words(host, event.snapshot.noted)
@@ -120,7 +129,7 @@ class FatalRecords:
             if event.slot <= self._state.slot and event.snapshot and event.snapshot.noted
             if self._links_have_settled(now_s) or not _notes_a_link(event)
         }
-        return records.SetAside(noted=noted) if noted else None
+        return records.SetAside(noted=noted) if noted else self._test_for(LOG_GAP)
 
     def of_held_verdicts(self, wall_ns: int) -> records.SetAside | None:
         """For when their plan is blocked. By then any replica that had to save has done so."""
@@ -169,6 +178,18 @@ class FatalRecords:
         if not due or state.job.policy.observe_only:
             return None
         return records.QueueDiagnosis(due, IN_A_BACKLOG, fenced=True)
+
+    def _test_for(self, kind: str) -> records.QueueDiagnosis | None:
+        """A gap says nothing against its host, and may be in every host's log. It fences none."""
+        state, known = self._state, self._in_doubt.items()
+        self._in_doubt = {key: event for key, event in known if key not in state.hosts.answered}
+        due = {key: event.host for key, event in self._in_doubt.items() if event.kind == kind}
+        if not due:
+            return None
+        job = state.job if state.begun else self._first_job or state.job
+        is_fenced = kind == UNDATED and not job.policy.observe_only
+        hosts = tuple(dict.fromkeys(due.values()))
+        return records.QueueDiagnosis(hosts, _WHY_TESTED[kind], is_fenced, tuple(due))
 
     def _links_have_settled(self, now_s: float) -> bool:
         return now_s - self._linked_at_s >= LINK_MOMENT_S

@@ -18,7 +18,6 @@ from firstfault.pool.breaker import Breaker
 from firstfault.pool.conductor import Conductor
 from firstfault.pool.standing import is_fenced
 from firstfault.records import Closing, Record
-from firstfault.recovery import repeats
 from firstfault.recovery.sanctions import confirmation
 from firstfault.recovery.state import JobState
 from firstfault.recovery.supplies import Supplies
@@ -58,8 +57,6 @@ def next_record(state: JobState, roster: Roster, now: Now) -> Record | None:
             why = f"{host} has a fatal record, or failed its health check"
             if closing := confirmation(state, host, why):
                 return records.Close((closing,))
-    if repeat := repeats.after_the_tests(state, now.wall_ns):
-        return repeat
     absent = (host for host, why in state.aside.items() if why.standing == "absent")
     ready = [host for host in absent if roster.is_ready_spare(host, state, _ANY_JOB, now.mono_s)]
     sound = reached(state, roster, ready, now.mono_s)

@@ -9,9 +9,9 @@
 | Claims any other `origin` | Is a suspect until it passes a diagnosis |
 | Is of an error that followed the job | Is cleared, with every host that was named for it |
 
-An absent host or a suspect comes back on probation, and `repeats` says when a second origin then
-quarantines it. An origin counts only if it cost a restart, and not if a switch or a path explains
-it, or other hosts went away with it.
+An absent host or a suspect comes back on probation, and a second origin within a week then
+quarantines it. An origin counts only if it cost a restart, and not if its verdict was ambiguous, a
+switch or a path explains it, or other hosts went away with it.
 
 Only a confirmed verdict strikes, and not hosts that went away together.
 """
@@ -23,8 +23,9 @@ from firstfault.attribution.verdict import Failure, Finding, Trouble, Verdict, c
 from firstfault.pool.breaker import Breaker
 from firstfault.pool.outages import OUTAGES
 from firstfault.records import Aside, Closing, How
-from firstfault.recovery import repeats
 from firstfault.recovery.state import JobState
+
+AGAIN = "not for the first time"
 
 _BY_RECORD: tuple[Trouble, ...] = ("broken", "crashed", "terminated", "lost", "raised", "recurring")
 _AWAY: tuple[Trouble, ...] = ("absent", "cut")
@@ -128,14 +129,19 @@ class Sanctions:
             count, is_news = self.strikes(host) + 1, self._is_news(host, finding.failure)
             is_out = is_news and count >= self._state.job.policy.max_strikes
             return quarantine(host, f"strike {count}: {summary}", number) if is_out else None
-        if counts and repeats.suspects_beside(host, finding) == {host}:
-            earlier = [each for _, each in repeats.origins(self._state, host, self._oldest_ns)]
-            if {host} in earlier:
-                return quarantine(host, f"{repeats.AGAIN}, {summary}", number)
-            if earlier:
-                return repeats.in_doubt(summary, number)
+        if counts and finding.outcome != "ambiguous" and self._was_an_origin(host):
+            return quarantine(host, f"{AGAIN}, {summary}", number)
         is_absent = finding.trouble in OUTAGES and finding.outcome == "attributed"
         return Aside("absent" if is_absent else "suspect", summary, number, True, counts)
+
+    def _was_an_origin(self, host: str) -> bool:
+        """Beyond doubt. An ambiguous verdict may have been another suspect's, test it as we may."""
+        recent = (x for x in self._standings.of(host, "origin") if x.wall_ns >= self._oldest_ns)
+        verdicts = (
+            self._state.incidents.peek(x.incident - 1).verdict for x in recent if x.incident
+        )
+        findings = (finding for each in verdicts for finding in each.findings)
+        return any(host in each.hosts and each.outcome != "ambiguous" for each in findings)
 
     def _is_shared(self, host: str, verdict: Verdict) -> bool:
         """Hosts that go away together have a switch or a power feed to blame."""

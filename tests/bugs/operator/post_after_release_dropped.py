@@ -1,7 +1,7 @@
 """A posted fatal record is acknowledged and then ignored, if its coordinator has missed a release.
 
-s0 is quarantined, repaired and released while c0's deciding process is frozen. Its GPU then fails
-again, and the monitor posts that to c0, which answers 200 once c1 and c2 have synced it.
+s0 is quarantined, repaired and released while c0's deciding process is frozen. Another of its GPUs then
+fails, and the monitor posts that to c0, which answers 200 once c1 and c2 have synced it.
 
 --control: the second record is posted to c1.
 """
@@ -28,7 +28,7 @@ def show(site):
     os.kill(site.processes["c0"].pid, signal.SIGSTOP)
     site.must("release", "s0")
     time.sleep(2)
-    post = {"id": "second", "host": "s0", "lines": [XID]}
+    post = {"id": "second", "host": "s0", "lines": [XID.replace("3b", "5e")]}
     code, answer, _ = site.http("c1" if CONTROL else "c0", "/v1/events", post, timeout=30)
     print("the second post:", code, answer)
     os.kill(site.processes["c0"].pid, signal.SIGCONT)

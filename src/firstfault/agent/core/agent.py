@@ -291,6 +291,19 @@ class Agent:
         self._recorder.skip(what, count, now)
         return self._leave(now)
 
+    def on_gap(self, what: str, count: int, now: Now) -> list[Effect]:
+        """The same, of the host's own logs."""
+        self._enter(now)
+        self._recorder.skip(what, count, now)
+        self._triage.note_gap(f"{count} {what}", now)
+        return self._leave(now)
+
+    def on_undated_lines(self, lines: Sequence[str], now: Now, *, monitor: bool) -> list[Effect]:
+        """Lines of the host's own logs that may be from before a repair."""
+        self._enter(now)
+        self._triage.read_undated(lines, now, monitor)
+        return self._leave(now)
+
     def on_exit(self, rank: int, generation: int, code: int | None, now: Now) -> list[Effect]:
         """`code` is negative for a signal, and None if unknown. Pass on the last lines first."""
         self._enter(now)

@@ -15,14 +15,14 @@ from collections.abc import Callable, Sequence
 from math import inf
 
 from firstfault.agent.core.contract import METRIC_PREFIX, Record
-from firstfault.agent.core.hardware import ADAPTER_FAULT, DRAIN_ADVISED, Hardware
+from firstfault.agent.core.hardware import ADAPTER_FAULT, CONTAINED, DRAIN_ADVISED, Hardware
 from firstfault.agent.core.last_words import Clue
 from firstfault.agent.core.ports import Ports
 from firstfault.agent.core.process import Process
 from firstfault.agent.core.recorder import Recorder
 from firstfault.agent.core.reporter import Reporter
 from firstfault.effects import Now
-from firstfault.evidence.events import COVERED, SYMPTOM_ROLES, Fault
+from firstfault.evidence.events import COVERED, LOG_GAP, SYMPTOM_ROLES, UNDATED, Fault
 from firstfault.evidence.logs.classify import KILLS, OF_SHARED_STORAGE, UNPROVEN, Reading
 from firstfault.evidence.logs.kernel import is_from_a_program
 from firstfault.evidence.positions import Outage
@@ -31,6 +31,7 @@ from firstfault.evidence.subject import is_about
 MAX_URGENT_LINES_PER_S = 16
 KILL_RECORD_S = 5.0  # how long the kernel's record of a kill may precede the exit
 FIRST_SCRAPE_S = 600.0  # by when an exporter has shown each gauge to a new agent
+GAP_EVERY_S = 3600.0  # at most, since a flood overruns the kernel's log again and again
 # With the hardware role, these are the lines that change what is known of the host.
 _OF_THE_HOST = frozenset({"port_up", DRAIN_ADVISED, *KILLS})
 
@@ -58,6 +59,7 @@ class Triage:
         self._allowance = 0
         self._allowance_at_s = -inf
         self._kill: Clue | None = None
+        self._gap_told_at_s = -inf
         self._errors = (0, 0)  # an epoch, and the lines read in it that were not benign
         self._is_news = False  # a fatal line has been read that was not of the backlog
         self._fatal_in_backlog = ""  # the latest such line
@@ -123,6 +125,27 @@ class Triage:
                 telling = current and reading.kind not in OF_SHARED_STORAGE
                 self._record(reading, line, -1, epoch, now, telling)
         self._errors = (self._recorder.epoch, errors)
+
+    def read_undated(self, lines: Sequence[str], now: Now, monitor: bool) -> None:
+        """None of them convicts. The last that would have gets the host diagnosed."""
+        readings = {line: self._classify(line) for line in lines}
+        fatal = [
+            line
+            for line, reading in readings.items()
+            if reading.role == "hardware" or reading.kind == DRAIN_ADVISED
+            if reading.kind not in (*UNPROVEN, CONTAINED) and is_about(reading, self._host)
+            if monitor or not is_from_a_program(line)
+        ]
+        for line in readings:
+            if [line] == fatal[-1:]:
+                self._record_with_snapshot(UNDATED, line, now, None)
+            else:
+                self._recorder.bulk("benign", "undated", line, -1, self._recorder.epoch, now)
+
+    def note_gap(self, text: str, now: Now) -> None:
+        if now.mono_s - self._gap_told_at_s >= GAP_EVERY_S:
+            self._gap_told_at_s, snapshot = now.mono_s, self._reporter.snapshot(now)
+            self._recorder.urgent("benign", LOG_GAP, text, now, snapshot=snapshot)
 
     def convict(self, kind: str, line: str, now: Now, ranks: tuple[int, ...] = ()) -> None:
         """Records the host's fatal record. `ranks` are those that have died of it."""

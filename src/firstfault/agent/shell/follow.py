@@ -16,6 +16,7 @@ from contextlib import closing, suppress
 from datetime import datetime
 from math import remainder
 from pathlib import Path
+from typing import NamedTuple
 
 import psutil
 from msgspec.structs import replace
@@ -402,12 +403,18 @@ class KernelFollower:
 Follower = FileFollower | KernelFollower
 
 
+class Backlog(NamedTuple):
+    news: list[str]
+    undated: list[str]  # they may be from before a repair, or from after it
+    cursor: Cursor  # of the file's end
+
+
 def backlog(
     path: Path, cursor: Cursor, counts: Callable[[str], bool], on_loss: Callable[[], object]
-) -> tuple[list[str], Cursor]:
-    """The lines since a cursor of an earlier boot that count, each once, and the file's end.
+) -> Backlog:
+    """The lines since a cursor of an earlier boot that count, each once.
 
-    All may be from before a repair, except those after the last boot that the file shows.
+    Those after the last boot that the file shows are news. Only its date can place any other.
     """
     lines: deque[str] = deque(maxlen=BACKLOG_LINES)
     with closing(FileFollower(path, lambda new, _: lines.extend(new), cursor, 0, on_loss)) as log:
@@ -426,17 +433,19 @@ def backlog(
     with suppress(OSError):
         last = lines[-1] if lines and log.cursor.offset and path.stat().st_size else ""
     boot = _dated_as(last, log.cursor.modified_ns, booted_s)
-    earlier = (x for each in boots for x in each if not _left_time_for_a_repair(x, boot, booted_s))
-    return [*earlier, *latest], log.cursor
+    earlier = {line: _is_news(line, boot, booted_s) for each in boots for line in each}
+    news = [line for line, is_news in earlier.items() if is_news]
+    undated = [line for line, is_news in earlier.items() if is_news is None]
+    return Backlog([*news, *latest], undated, log.cursor)
 
 
 def _dated_as(last: str, modified_ns: int | None, at_s: float) -> Stamp | None:
-    """As this log would date that time. Its last line and its time of change show its zone."""
+    """As this log would date that time, if its last line and its time of change show its zone."""
     written_s = (modified_ns or 0) / 1e9
     stamp, written = stamps.wall(last), _stamp(written_s)
     if stamp and written and not stamps.names_a_zone(last) and _is_a_zones(stamp.since(written)):
         return Stamp(stamp.second + at_s - written_s, stamp.zone_s)
-    return _stamp(at_s)
+    return None
 
 
 def _is_a_zones(gap_s: float) -> bool:
@@ -448,11 +457,20 @@ def _stamp(at_s: float) -> Stamp | None:
     return stamps.wall(datetime.fromtimestamp(at_s).astimezone().isoformat())
 
 
-def _left_time_for_a_repair(line: str, boot: Stamp | None, booted_s: float) -> bool:
-    """By its date, if it has one. With no year, one of many months ago seems to lie ahead."""
-    if not (boot and (stamp := stamps.wall(line))):
-        return False
-    return not -REPAIR_S < stamp.since(boot) < time.time() - booted_s + stamps.DAY_S
+def _is_news(line: str, boot: Stamp | None, booted_s: float) -> bool | None:
+    """Whether its date leaves no time for a repair before the boot. None if that does not tell.
+
+    With no year, a line of many months ago seems to lie ahead.
+    """
+    stamp, local = stamps.wall(line), boot or _stamp(booted_s)
+    if stamp is None or local is None:
+        return None
+    after_s, up_s = stamp.since(local), time.time() - booted_s
+    if boot or stamps.names_a_zone(line):
+        return -REPAIR_S < after_s < up_s + stamps.DAY_S
+    if -REPAIR_S < after_s < up_s + stamps.CLOCK_SLACK_S:
+        return True
+    return None if -REPAIR_S - stamps.DAY_S < after_s < up_s + stamps.DAY_S else False
 
 
 def follow(

@@ -316,7 +316,9 @@ class HostAgent:
             cursor = self._cursors.get(str(path))
             if left and str(path) in left and path.is_file():
                 counts = partial(self._outlasts_a_reboot, path)
-                news, cursor = backlog(path, left[str(path)], counts, self._on_lost_log)
+                news, undated, cursor = backlog(path, left[str(path)], counts, self._on_lost_log)
+                is_a_monitors = path in self._config.agent.logs
+                self._loop.call_soon(self._on_undated_lines, undated, is_a_monitors)
                 self._loop.call_soon(sink, news, None)
             log = self._logs[str(path)] = follow(path, sink, cursor, self._on_lost_log)
             self._cleanup.callback(log.close)
@@ -364,11 +366,14 @@ class HostAgent:
 
     def _on_kernel_lines(self, lines: list[str], epoch: int | None) -> None:
         if missing := self._numbering.missing(lines):
-            self.apply(partial(self._core.on_skipped, OVERWRITTEN, missing))
+            self.apply(partial(self._core.on_gap, OVERWRITTEN, missing))
         self.feed(lines, epoch)
 
     def _on_lost_log(self) -> None:
-        self.apply(partial(self._core.on_skipped, ROTATED_AWAY, 1))
+        self.apply(partial(self._core.on_gap, ROTATED_AWAY, 1))
+
+    def _on_undated_lines(self, lines: list[str], monitor: bool) -> None:
+        self.apply(partial(self._core.on_undated_lines, lines, monitor=monitor))
 
     def _on_monitor_lines(self, lines: list[str], epoch: int | None) -> None:
         self.apply(lambda now: self._core.on_lines(lines, now, None, epoch, monitor=True))

@@ -8,17 +8,15 @@ when it is sent.
 Only a post's first fatal line is urgent. Any other that must convict is also stored as a record by
 itself. A line convicts nobody if a release or an echo has voided a stored copy of it.
 
-A second fault reads just like the first if it has no date or uptime. So such a line is news in each
-new post, unless its monitor has been seen to repeat it. Its host is then diagnosed.
+A second fault reads just like the first if it has no date or uptime. So when such a line comes
+again in a new post, its host is diagnosed.
 """
 
 import hashlib
 import re
-from bisect import bisect_right
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime
-from itertools import combinations
 
 import msgspec
 from msgspec.structs import replace
@@ -130,30 +128,9 @@ def _has_voided(posted: Posted, state: JobState) -> bool:
     return posted.host in state.released or posted.host in state.echoed
 
 
-def voided(posted: Posted, stored: Sequence[Event], state: JobState) -> list[Event]:
-    """Those that would not count as records, and that this post's lines only repeat."""
-    own, releases = stream(posted), state.hosts.releases.get(posted.host, [])
-    earlier: dict[str, list[Event]] = {}
-    for each in (each for each in stored if each.incarnation != own):
-        earlier.setdefault(each.text, []).append(each)
-    return [
-        each
-        for each in stored
-        if state.is_void(replace(each, fault=Fault("device")))
-        if each.incarnation == own
-        or _is_stamped(each.text)
-        or each.slot >= state.released.get(posted.host, 0)  # a link's, which was explained
-        or _is_repeated(earlier[each.text], releases)
-    ]
-
-
-def _is_repeated(copies: list[Event], releases: list[int]) -> bool:
-    """Whether two posts had it with no release between, so that the second told nothing new."""
-    return any(
-        bisect_right(releases, one.slot) == bisect_right(releases, other.slot)
-        for one, other in combinations(copies, 2)
-        if one.incarnation != other.incarnation and one.wall_ns != other.wall_ns
-    )
+def voided(stored: Sequence[Event], state: JobState) -> list[Event]:
+    """Those that would not count as records, so that no line which repeats one convicts."""
+    return [each for each in stored if state.is_void(replace(each, fault=Fault("device")))]
 
 
 def _first_urgent(posted: Posted, readings: list[Reading]) -> int | None:

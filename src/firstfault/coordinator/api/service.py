@@ -278,7 +278,7 @@ class Service:
         if lines:
             needs_all = await asyncio.to_thread(posting.may_repeat, posted, self.state, wall_ns)
             stored = await self.local.copies(posted.host, posting.stream(posted), lines, needs_all)
-        voided = posting.voided(posted, stored, self.state)
+        voided = posting.voided(stored, self.state)
         events = await asyncio.to_thread(
             posting.events, posted, epoch, slot, wall_ns, voided, stored
         )
