@@ -101,3 +101,103 @@ def test_a_record_in_a_row_of_json_whose_key_is_content(tmp_path, key):
 def test_a_sample_in_a_row_of_json_is_still_no_record(tmp_path, others):
     row = json.dumps(others | {"content": xid()})
     assert judged(tmp_path, logs({}) | {f"{SOUND}/out.log": [row]}) == NOBODY
+
+
+# ---- as people save them
+
+ROWS = [
+    ("2026-05-04T09:00:44Z", host, line)
+    for host, lines in zip(HOSTS, logs({2: dies('Halt: no, not "now"')}).values(), strict=True)
+    for line in lines
+]
+OBJECTS = [{"timestamp": at, "host": host, "message": text} for at, host, text in ROWS]
+
+
+def sheet(header="timestamp,host,message", between=",", rows=ROWS):
+    quoted = ((at, host, '"' + text.replace('"', '""') + '"') for at, host, text in rows)
+    return [header, *map(between.join, quoted)]
+
+
+def by_paragraph():
+    """One row for all that a host printed."""
+    told = {host: "\n".join(x for _, each, x in ROWS if each == host) for host in HOSTS}
+    return [(ROWS[0][0], host, text) for host, text in told.items()]
+
+
+SAVED = {
+    "a title": ["Last night,,", *sheet()],
+    "settings above": ["Query: job=61", "Exported by,kim", "", *sheet()],
+    "sep=": ["sep=;", *sheet("timestamp;host;message", ";")],
+    "two headers": ["When,Where,What", *sheet()],
+    "spaces": sheet(" Timestamp , Host Name , Message ", ", "),
+    "a fence": ["```csv", *sheet(), "```"],
+    "tabs": sheet("Date\tNode\tContent", "\t"),
+    "empty columns": [f"{line},," for line in sheet()],
+    "cells of several lines": sheet(rows=by_paragraph()),
+    "an array": [json.dumps(OBJECTS, indent=2)],
+    "an array on one line": [json.dumps(OBJECTS)],
+    "a row on each line of an array": ["[", ",\n".join(map(json.dumps, OBJECTS)), "]"],
+    "a comment": ["// last night", *map(json.dumps, OBJECTS)],
+    "a fenced array": ["```json", json.dumps(OBJECTS, indent=1), "```"],
+    "objects one after another": [json.dumps(each, indent=2) for each in OBJECTS],
+    "a search's answer": [json.dumps({"hits": {"hits": [{"_source": x} for x in OBJECTS]}})],
+    "messages of several lines": json_rows(by_paragraph()),
+}
+
+
+@pytest.mark.parametrize("form", SAVED)
+def test_an_export_as_it_is_saved_gives_the_clean_files_answer(tmp_path, form):
+    name = "export-2026.json" if "{" in "".join(SAVED[form][:2]) else "export-2026.csv"
+    report = analyze(saved(tmp_path, {name: SAVED[form]}))
+    assert (report.verdict.outcome, report.verdict.hosts) == ("attributed", (BROKEN,))
+    assert (report.skipped, report.notes) == ([], [])
+
+
+@pytest.mark.parametrize("form", ["a title", "an array", "a comment"])
+def test_a_cited_line_is_where_its_row_begins(tmp_path, form):
+    verdict = analyze(saved(tmp_path, {"export": SAVED[form]})).verdict
+    at = int(verdict.findings[0].chain[0].text.split(":")[1])
+    row = (tmp_path / "export").read_text().splitlines()[at - 1 :][: 4 if "array" in form else 1]
+    assert "Halt" in row[-1]
+
+
+def test_an_array_may_be_larger_than_what_is_kept_in_memory(tmp_path):
+    filler = [OBJECTS[0] | {"message": "x" * 1000}] * 5000
+    assert judged(tmp_path, {"export": [json.dumps(filler + OBJECTS)]}) == ("attributed", (BROKEN,))
+
+
+@pytest.mark.parametrize(
+    ("lines", "told"),
+    [
+        ([*sheet()[:3], '2026,"a stray quote', *sheet()[3:]], "one, line 4"),
+        ([*json_rows(ROWS), '{"date": "2026-'], f"one, line {len(ROWS) + 1}"),
+        ([json.dumps(OBJECTS, indent=2).replace('"host"', "host", 1)], "line 2"),
+    ],
+)
+def test_a_row_that_cannot_be_read_is_reported_and_takes_no_other(tmp_path, lines, told):
+    report = analyze(saved(tmp_path, {"export": lines}))
+    assert report.verdict.hosts == (BROKEN,)
+    assert [note for note in report.notes if "no rows" in note and note.endswith(told)]
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        sheet("timestamp,host,payload"),
+        [json.dumps({"time": at, "host": host, "payload": x}) for at, host, x in ROWS],
+        [json.dumps([{"time": at, "host": h, "payload": x} for at, h, x in ROWS], indent=2)],
+    ],
+)
+def test_an_export_with_no_known_message_is_reported(tmp_path, lines):
+    assert "has no known message" in analyze(saved(tmp_path, {"export": lines})).notes[0]
+
+
+def test_json_that_is_nested_without_end_is_refused(tmp_path):
+    lines = [json.dumps(OBJECTS, indent=2), '{"a":' * 200_000]
+    assert "nested too deeply" in analyze(saved(tmp_path, {"export": lines})).skipped[0].why
+
+
+def test_a_table_that_a_script_prints_makes_its_log_no_export(tmp_path):
+    files = logs({2: dies("KeyError: 1")})
+    files[f"{BROKEN}/train.log"][1:1] = ["time,host,message", f"0,{SOUND},ready"]
+    assert judged(tmp_path, files) == ("attributed", (BROKEN,))

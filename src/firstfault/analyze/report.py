@@ -35,11 +35,14 @@ _SUMMARIES = {
     "no_nvlink_fabric": "{ranks} on {host} could not use the NVLink fabric",
     "version_mismatch": "{host} runs another version of NCCL than most hosts",
     "ras_missing": "NCCL's RAS got no answer from a process on {host}",
+    "roll_call": "{ranks} on {host} never arrived where the other ranks waited",
+    "no_driver": "{ranks} on {host} could not use the GPU's driver",
     "result_changed": "{ranks} on {host} repeated a step on the same GPU, and got another result",
     "result_refuted": "another GPU did not confirm a result that {host} had got twice",
     "segfault": "{ranks} on {host} crashed with a segmentation fault",
 }
 _OF_A_CHECK = {
+    "roll_call": "some ranks never arrived where the others waited",
     "result_repeated": "a result is in doubt, and resuming on other GPUs would check it",
     "result_refuted": "the GPU of an earlier run was wrong, and not the one that says so",
     "result_confirmed": "two GPUs agree on a result, so look at the data and the code",
@@ -126,6 +129,7 @@ def _notes(collected: Collected, found: evidence.Evidence) -> list[str]:
         for log in collected.logs
         if log.earlier_runs_end
     ]
+    notes += (f"{log.path} {log.remark}" for log in collected.logs if log.remark)
     stops = (x for lines in stories.launcher.values() for x in lines if x.text("reason"))
     if stop := next(stops, None):
         notes.append(f"the scheduler ended the job: {stop.quoted}")

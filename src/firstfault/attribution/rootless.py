@@ -19,7 +19,19 @@ def failed_job(case: Case) -> Results:
     """Ranks can all end as victims, as when a connection is reset."""
     facts = case.facts
     is_answered = any(not each.hosts or facts.circles(each.hosts) for each in case.drafts)
-    if (failure := facts.bundle.failure) and not is_answered:
+    if not (failure := facts.bundle.failure) or is_answered:
+        return
+    if sizes := next((e for e in facts.symptoms if e.kind == "size_mismatch"), None):
+        yield Draft(
+            rule="no_root",
+            outcome="unattributed",
+            summary=f"{failure}, after {sizes.host} received a tensor of an unexpected size",
+            trouble="raised",
+            proof=NOBODY,
+            links=[Link("record", sizes.host, sizes.text, (sizes.id,))],
+            check="Either side may be wrong. Compare the ranks' shapes, types and order of calls.",
+        )
+    else:
         yield Draft(
             rule="no_root",
             outcome="unattributed",

@@ -102,7 +102,9 @@ class Triage:
             if words:
                 words.note(reading, line, now.mono_s)
             errors += reading.role != "benign" and epoch >= self._recorder.epoch
-            telling = current and not (untroubled and reading.role == "symptom")
+            # Gloo's own thread aborts the process for a wrong size, before the rank can notice.
+            is_idle_talk = reading.role == "symptom" and reading.kind != "size_mismatch"
+            telling = current and not (untroubled and is_idle_talk)
             self._record(reading, line, rank, epoch, now, telling)
         self._errors = (self._recorder.epoch, errors)
 

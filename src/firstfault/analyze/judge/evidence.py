@@ -88,7 +88,7 @@ def assemble(
 
 
 def _is_before_a_time_out(line: Line) -> bool:
-    return line.kind != "collective_timeout"
+    return line.kind not in ("collective_timeout", "timeout_abort")
 
 
 def _loudest(stories: Stories) -> tuple[str, int] | None:

@@ -1,4 +1,4 @@
-"""What a launcher, NCCL's RAS or Megatron's reruns say outright about a node.
+"""What a launcher, a roll call, NCCL or Megatron's reruns say outright about a node.
 
 These programs watch the whole job, so the host that prints such a line is seldom the one that it is
 about. Their word counts where no host has a fault of its own. It shows where the trouble began, and
@@ -12,7 +12,7 @@ from itertools import product
 from msgspec.structs import replace
 
 from firstfault.analyze.judge.records import Record
-from firstfault.analyze.place.lines import TIMED_OUT, Line
+from firstfault.analyze.place.lines import TIMED_OUT, Line, missing_ranks
 from firstfault.analyze.place.stories import Stories, bare
 from firstfault.analyze.read.logfile import RIDDEN_OUT_STEPS, Log
 from firstfault.analyze.read.who import NOBODY
@@ -23,7 +23,9 @@ Said = tuple[list[Record], list[Record]]  # faults, and leads
 
 def said(stories: Stories, suspects: Sequence[Line]) -> Said | None:
     """None if nothing was. `suspects` are from `rerun_suspects`."""
-    return _launches(stories) or _reruns(stories, suspects) or _ras(stories)
+    found = _launches(stories) or _reruns(stories, suspects) or _ras(stories)
+    found = found or _sizes(stories) or _roll_calls(stories)
+    return found or _stopped_alone(stories) or _fewer_adapters(stories)
 
 
 def rerun_suspects(logs: Iterable[Log]) -> list[Line]:
@@ -79,6 +81,66 @@ def _launches(stories: Stories) -> Said | None:
         if not is_past:
             (leads if is_unsure else records).append(_record(host, line))
     return (records, [] if records else leads) if records or leads else None
+
+
+def _stopped_alone(stories: Stories) -> Said | None:
+    """A few launchers were told to stop before any trouble there, and all the rest lost a peer."""
+    orders = stories.orders_to_launchers()
+    first = {host: line for host, line in orders.items() if not stories.has_waited(host)}
+    rest = stories.hosts - first.keys()
+    if stories.was_cancelled or stories.has_timed_out or not 0 < len(first) <= len(rest):
+        return None
+    if not all(map(stories.has_waited, rest)):
+        return None
+    return [], [_record(host, line) for host, line in first.items()]
+
+
+def _sizes(stories: Stories) -> Said | None:
+    """Both ends are leads, if the receiver names the sender."""
+    lines = [x for story in stories.all.values() for x in story.lines if x.kind == "size_mismatch"]
+    ends = {host: line for line in lines for host in (stories.peer(line), line.who.host)}
+    return ([], [_record(host, line) for host, line in ends.items() if host]) if lines else None
+
+
+def _roll_calls(stories: Stories) -> Said | None:
+    """Where every host is missed at some point, they run different code, and none stands out."""
+    layout, calls = stories.layout, _of_kind(stories, "roll_call")
+    missed = {rank: x for x in calls for rank in missing_ranks(x) if rank < layout.ranks}
+    by_host = {layout.host(rank): (x, rank) for rank, x in missed.items()}
+    if not missed:
+        return None
+    if by_host.keys() >= layout.by_host.keys() and len(missed) > 1:
+        return [], []
+    records = [_record(host, line, rank) for host, (line, rank) in by_host.items()]
+    if 2 * len(missed) > layout.ranks:  # they may all wait elsewhere, for the few that came
+        came = layout.by_host.keys() - by_host.keys()
+        return [], [*(_record(host, calls[0]) for host in sorted(came)), *records]
+    is_alone = len(missed) == 1 and not (stories.ran_out or stories.has_waited(records[0].host))
+    return (records, []) if is_alone else ([], records)
+
+
+def _fewer_adapters(stories: Stories) -> Said | None:
+    """NCCL goes on with those that it could open, and the first operation may then never end."""
+    if stories.has_stepped or not (stories.has_timed_out or _refused_the_adapters(stories)):
+        return None
+    used = {host: x["adapters"] for host, x in stories.setup.items() if "adapters" in x}
+    counts = {host: len(line.text("adapters").split()) for host, line in used.items()}
+    most, layout = max(counts.values(), default=0), stories.layout
+    leads = {host: used[host] for host, count in counts.items() if count < most}
+    for line in stories.starts.lines:
+        if line.kind == "no_network" and line.who.host:
+            leads[line.who.host] = line
+        # Its numbers are those of a group, which is the job at most if the job's first rank leads.
+        elif line.kind == "fewer_adapters" and line.who.rank == 0:
+            rank = int(line.text("lacking")[:9])
+            if rank < layout.ranks and counts.get(layout.host(rank), -1) < most:
+                leads.setdefault(layout.host(rank), line)
+    records = [_record(host, line) for host, line in leads.items()]
+    return ([], records) if 0 < len(leads) < len(stories.hosts) else None
+
+
+def _refused_the_adapters(stories: Stories) -> bool:
+    return any("Detected mixed local" in line.note.text for line in stories.starts.lines)
 
 
 def _reruns(stories: Stories, suspects: Sequence[Line]) -> Said | None:

@@ -28,6 +28,7 @@ from firstfault.evidence.logs.classify import signature
 from firstfault.evidence.logs.stamps import CLOCK_SLACK_S, Stamp
 
 AFTERMATH_S = 600.0  # schedulers and drivers report some faults minutes late
+GIVEN_UP_S = 1500.0  # Slurm waits 300 s for a silent node by default, and sites allow more
 IN_FLIGHT_S = 5.0  # a step logged this soon after a fault may have been done before it
 UNDATED_RECENT_S = 3600.0  # before the end of a log that gives only the uptime
 BOOT_S = 300.0  # until then a host brings up its devices, and reports on its previous boot
@@ -95,6 +96,9 @@ def weigh(stories: Stories, logs: Sequence[Log]) -> list[Record]:
                 if in_time and not boots.is_earlier(line) and _lasted(stories, line, lines):
                     records.append(Record(host, line, "plausible"))
                 continue
+            if span and _ends_a_silence(stories, host, line, span):
+                records.append(Record(host, line, "firm"))
+                continue
             late = any(stamp.since(each) > IN_FLIGHT_S for each in timed_out) if stamp else False
             if in_time and (record := _weigh(stories, host, line, late)):
                 ended = at in came_back
@@ -133,6 +137,17 @@ def placed(
     return ours, unplaced
 
 
+def _ends_a_silence(stories: Stories, host: str, line: Line, span: _Span) -> bool:
+    """A scheduler gives up a node minutes after it died, which is when it last said anything."""
+    if line.kind != "node_failure" or line.stamp is None or stories.has_spoken(host):
+        return False
+    if line.note.steps_after >= RIDDEN_OUT_STEPS or host not in stories.hosts:
+        return False
+    after_s = -stories.clocks.before_last_step_s(host, line.stamp)
+    is_soon = line.stamp.since(span.origin) <= span.ended_s + GIVEN_UP_S
+    return stories.steps_are_dated and after_s > 0 and is_soon
+
+
 def _across_a_boot(stories: Stories, record: Record, boots: Boots) -> list[Record]:
     """A host may reboot because of this failure. But no rank that told of it lived through that."""
     line = record.line
@@ -141,8 +156,7 @@ def _across_a_boot(stories: Stories, record: Record, boots: Boots) -> list[Recor
     is_dated = line.stamp is not None and record.grade in ("firm", "timely")
     if is_dated and not boots.is_replayed(line):
         return [record]
-    spoke = any(story.lines or story.exits for story in stories.on_host[record.host])
-    if spoke or (line.stamp is None and boots.is_followed(line)):
+    if stories.has_spoken(record.host) or (line.stamp is None and boots.is_followed(line)):
         return []
     return [record if is_dated else replace(record, grade="doubtful", may_be_old=True)]
 

@@ -25,7 +25,7 @@ _OF_A_PEERS_MEMORY = frozenset(("illegal_address", "cuda_error", "gpu_app_fault"
 _OF_THE_JOB = frozenset(
     {"exception", "exited", "resource_refused", "no_network", "device_assert"}
     | {"collective_mismatch", "dataloader_killed", "illegal_address", "cuda_error", "gpu_app_fault"}
-    | {"no_nvlink_fabric", "version_mismatch"}
+    | {"no_nvlink_fabric", "no_driver", "version_mismatch"}
 )
 _CLASS = re.compile(r"[A-Z][A-Za-z]*?(?:Error|Exception)")  # ranks may print theirs into one line
 _OF_A_CHECK = re.compile(r"\b(?:Value|Assertion|FileNotFound)Error\b")

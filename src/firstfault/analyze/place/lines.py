@@ -8,8 +8,16 @@ from firstfault.evidence.logs.classify import Fields
 from firstfault.evidence.logs.patterns import LineRole
 from firstfault.evidence.logs.stamps import Stamp
 
-TIMED_OUT = frozenset(("collective_timeout", "barrier_timeout", "stall_warning", "peer_lost"))
-BLOCKED = TIMED_OUT | {"pg_status", "remote_closed", "remote_error", "ranks_failed"}
+TIMED_OUT = frozenset(
+    {"collective_timeout", "timeout_abort", "barrier_timeout", "stall_warning", "peer_lost"}
+)
+BLOCKED = TIMED_OUT | {
+    "pg_status",
+    "remote_closed",
+    "remote_error",
+    "ranks_failed",
+    "size_mismatch",
+}
 NOTICED = BLOCKED | {"dump_signal", "store_lost", "sigterm", "ib_flushed"}
 # These describe the host, even when a rank prints them.
 _OF_THE_HOST = frozenset(
@@ -40,8 +48,7 @@ class Line(Struct, gc=False, eq=False):
 
     @property
     def quoted(self) -> str:
-        log, at = self.log, self.note.last
-        return f"{log.path}:{log.lines + 1 - at if log.is_reversed else at}: {self.note.text}"
+        return f"{self.log.path}:{self.note.cited}: {self.note.text}"
 
 
 def is_trouble(line: Line) -> bool:
@@ -57,7 +64,11 @@ def is_record(line: Line) -> bool:
     return line.role == "hardware" or line.kind in _OF_THE_HOST
 
 
+def missing_ranks(line: Line) -> list[int]:
+    listed = line.fields.get("missing_ranks")
+    return listed if isinstance(listed, list) else []
+
+
 def _lists_itself(line: Line) -> bool:
     """Then the error that it goes on to quote is its own."""
-    listed = line.fields.get("missing_ranks")
-    return line.kind == "ranks_failed" and isinstance(listed, list) and line.who.rank in listed
+    return line.kind == "ranks_failed" and line.who.rank in missing_ranks(line)

@@ -26,6 +26,7 @@ from firstfault.analyze.read.who import Who
 _AGE = re.compile(r"(\d+)([dhms])")
 _UNIT_S = {"d": 86_400, "h": 3600, "m": 60, "s": 1}
 _SLURM_JOB = re.compile(r"(?:\*\*\* (?:JOB|STEP) |StepId=)(\d+)")
+_PART_OF_A_JOB = re.compile(r"(?P<whole>\d+)(?P<sign>[_+])(?P<at>\d+)\((?P<own>\d+)\)")
 # What an operator adds to its job's name, and what Kubernetes may add to that.
 _REPLICA = re.compile(r"(?:-(?:master|worker|launcher|chief|head|node))?-?\d*$")
 _RANDOM_END = re.compile(r"-[a-z\d]{5}$")
@@ -82,7 +83,9 @@ class _Job:
         self._is_complete = layout.is_complete or any(x.kind == "placement" for x in lines)
         stops = (line.note.text for line in lines if line.kind == "cancelled")
         self._numbers = {number for text in stops for number in _SLURM_JOB.findall(text)}
-        self._numbers.update(log.named["job"] for log in collected.logs if "job" in log.named)
+        named = [log.named for log in collected.logs if "job" in log.named]
+        self._numbers.update(each["job"] for each in named)
+        self._tasks = {(each["job"], each["of_array"]) for each in named if "of_array" in each}
         self._stems = {_REPLICA.sub("", host) for host in self._hosts}
         self._goes_by_pods = any(
             row.reading.fields["listing"] == "pod" and self._ran_on(row.who.host) for row in rows
@@ -98,7 +101,7 @@ class _Job:
         age_s = _age_s(row) or 0
         if age_s > self._started_s.get(host, inf) and not self._ran_through(host, age_s):
             return False  # a job's pods keep their names
-        if fields.get("job") in self._numbers or self._ran_on(host) or self._is_unseen:
+        if self._is_numbered(str(fields.get("job", ""))) or self._ran_on(host) or self._is_unseen:
             return True
         if fields["listing"] == "pod":
             return self._has_the_pod(host)
@@ -108,6 +111,16 @@ class _Job:
             is_known = self._addresses or any(map(paths.ADDRESS.fullmatch, self._hosts))
             return False if self._is_complete and is_known else None
         return False if self._is_complete or ("job" in fields and self._numbers) else None
+
+    def _is_numbered(self, job: str) -> bool:
+        """An array's last task has the array's own number, which all the tasks' files bear."""
+        if not (part := _PART_OF_A_JOB.fullmatch(job)):
+            return job in self._numbers
+        if part["sign"] == "+":  # the parts of a heterogeneous job run and end together
+            return not self._numbers.isdisjoint((part["whole"], part["own"]))
+        if any(array == part["whole"] for array, _ in self._tasks):
+            return (part["whole"], part["at"]) in self._tasks
+        return part["own"] in self._numbers
 
     def _ran_through(self, pod: str, age_s: int) -> bool:
         """Whether the other pods began before this one's event. Their own may have expired."""

@@ -16,7 +16,15 @@ from msgspec.structs import replace
 from firstfault.analyze.place.identities import Identities
 from firstfault.analyze.place.last_start import Starts
 from firstfault.analyze.place.layout import UNNAMED
-from firstfault.analyze.place.lines import BLOCKED, NOTICED, TIMED_OUT, Line, is_record, is_trouble
+from firstfault.analyze.place.lines import (
+    BLOCKED,
+    NOTICED,
+    TIMED_OUT,
+    Line,
+    is_record,
+    is_trouble,
+    missing_ranks,
+)
 from firstfault.analyze.read import giving_up, paths
 from firstfault.analyze.read.logfile import RIDDEN_OUT_STEPS, Log
 from firstfault.analyze.read.who import NOBODY, Who
@@ -24,11 +32,12 @@ from firstfault.evidence.logs.stamps import Stamp
 
 # What a program that watches the whole job says of a node. `outright` weighs these.
 _STATEMENTS = frozenset(
-    {"launch_failed", "ssh_failed", "evicted", "ras_missing", "ras_behind"}
+    {"launch_failed", "ssh_failed", "evicted", "ras_missing", "ras_behind", "roll_call"}
     | {"result_changed", "result_repeated", "result_refuted", "result_confirmed"}
 )
 _OF_THE_LAUNCHER = frozenset(("cancelled", "launcher_summary", "node_slow", "unkillable_task"))
 _FAILING_EXITS = frozenset(("worker_exit", "abort"))  # a victim's, or the sequel to an own error
+_OF_TWO_SIDES = frozenset(("size_mismatch",))
 _OF_GIVING_UP = frozenset(("own_watchdog", "word_of_a_wait"))
 _LOOPBACK = re.compile(r"localhost|127\.|::1$")
 
@@ -88,6 +97,8 @@ class Story:
         """Its own error, unless it had already noticed trouble elsewhere."""
         # An exception at the end of a cut log may have been caught, unless the exit confirms it.
         last_words = not self.cut or self.failing_exit is not None
+        if self.first(_OF_TWO_SIDES):  # PyTorch gives that cause after its own error
+            return None
         error = None
         for line in (*self.lines, *self.exits):
             if line.role == "software" and line.note.of_a_thread:
@@ -147,8 +158,12 @@ class Stories:
             for (path, _), line in self._stopped.items()
             if line.text("reason") or path not in failed
         }
+        # Horovod's coordinator is a thread of rank 0. If it misses that rank, it tells of no wait.
+        calls = [line for line in errors if line.kind == "stall_warning"]
+        callers = {line.who for line in calls if line.who.rank in missing_ranks(line)}
         for line in sorted(errors, key=lambda line: not line.note.is_exit):
-            self._file(line)
+            is_a_call = line.kind == "stall_warning" and line.who in callers
+            self._file(replace(line, kind="roll_call") if is_a_call else line)
         self._restore_last_words()
         self._adopt_unsigned()
         self._note_logs(logs, identities.lines)
@@ -180,6 +195,19 @@ class Stories:
         return self.clocks.last_step_at is not None
 
     @property
+    def has_stepped(self) -> bool:
+        return any(story.steps for story in self.all.values())
+
+    @property
+    def has_timed_out(self) -> bool:
+        return any(story.first(TIMED_OUT) for story in self.all.values())
+
+    @property
+    def was_cancelled(self) -> bool:
+        """By the scheduler, for any reason."""
+        return any(x.kind == "cancelled" for lines in self.launcher.values() for x in lines)
+
+    @property
     def ran_out(self) -> bool:
         """Whether the scheduler gave a reason of its own for ending the job."""
         return any(line.text("reason") for lines in self.launcher.values() for line in lines)
@@ -197,6 +225,17 @@ class Stories:
             for x in words
             if x.who.rank in (None, error.who.rank)
         )
+
+    def orders_to_launchers(self) -> dict[str, Line]:
+        """By host: its launcher's word that it was itself told to stop."""
+        return {host: line for (_, host), line in self._stopped.items() if host}
+
+    def has_spoken(self, host: str) -> bool:
+        """Since its last steps, through a process or its launcher."""
+        return any(story.lines or story.exits for story in self.on_host.get(host, ()))
+
+    def has_waited(self, host: str) -> bool:
+        return any(story.blocked for story in self.on_host.get(host, ()))
 
     def ran_elsewhere(self, hosts: Collection[str]) -> bool:
         """Whether the job's program is seen to have started on any other host."""

@@ -232,12 +232,14 @@ def _read_log(stream: io.FileIO | gzip.GzipFile, path: str, patterns: tuple[str,
     named = paths.fields(path)
     log = Log(path, named, named_in(named), paths.is_a_kernel_log(path))
     text = io.TextIOWrapper(stream, "utf-8-sig", "replace")
+    lines = wrappers.Unwrapped(iter(partial(text.readline, MAX_LINE_CHARS), ""))
     try:
-        written = iter(partial(text.readline, MAX_LINE_CHARS), "")
-        lines, log.is_reversed = wrappers.unwrapped(written)
         logfile.condense(lines, log, *_readers(patterns))
     except (OSError, EOFError, zlib.error) as error:
         log.damage = str(error)
+    for note in (*log.notes, *log.earlier_suspects):
+        note.cited = lines.number(note.last)
+    log.remark = lines.remark
     return log
 
 

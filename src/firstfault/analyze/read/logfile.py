@@ -41,7 +41,7 @@ CONTINUED_WITHIN_LINES = 40  # a C++ stack trace may lie between an error and it
 # Lines of one process that are alike in kind and in these fields are repeats.
 _IDENTITY = frozenset(
     {"group", "group_rank", "seq", "group_size", "xid", "tasks", "network"}
-    | {"peer", "address", "pci", "device", "bus_id", "server", "age", "job"}
+    | {"peer", "address", "pci", "device", "bus_id", "server", "age", "job", "lacking"}
 )
 _TELLS_APART = _IDENTITY | {"host", "printed_by", "rank", "local_rank", "pid"}
 _UNREAD = Reading("benign", "unknown", {})  # of a repeat, until it is known to be the last
@@ -51,11 +51,11 @@ _FIELDS_KEPT = frozenset(("address", "bus_id", "group_size", "world_size", "adap
 _KINDS_KEPT = frozenset(
     {"progress", "port_up", "driver_load", "started", "launched", "placement", "introduction"}
     | {"drive_error", "other_device_error", "word_of_a_wait", "pipeline"}
-    | {"boot", "boot_report", "storage_back", "pod_started", "name_not_found"}
+    | {"boot", "boot_report", "storage_back", "pod_started", "name_not_found", "fewer_adapters"}
     | ras.ROWS
     | _OF_LATER_LINES
 )
-_REPEATED = frozenset(("remote_error", "nccl_error", "abort"))
+_REPEATED = frozenset(("remote_error", "nccl_error", "abort", "size_mismatch", "timeout_abort"))
 
 
 class Note(Struct, array_like=True, gc=False):
@@ -74,6 +74,7 @@ class Note(Struct, array_like=True, gc=False):
     traced: bool = False  # a traceback leads up to it
     of_a_thread: bool = False  # it ended one thread, and not the process
     apart_s: float | None = None  # for a step: the longest gap between the latest, if dated
+    cited: int = 0  # `last` in the file itself, whose rows may be in another order or span lines
 
 
 class Log(Struct, array_like=True, gc=False, tag="log"):
@@ -87,7 +88,7 @@ class Log(Struct, array_like=True, gc=False, tag="log"):
     ended: Stamp | None = None
     last_uptime_s: float | None = None
     earlier_runs_end: int = 0  # the line, if the file holds any
-    is_reversed: bool = False  # its latest line is first, so its notes count from its end
+    remark: str = ""  # on how it was read, for the report
     damage: str = ""  # why it could not be read to its end
     earlier_suspects: list[Note] = []  # results that an earlier run left for the last to check
 
