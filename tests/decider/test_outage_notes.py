@@ -21,7 +21,7 @@ def test_a_job_that_was_suspended_whole_is_charged(then, awake_s, stood_s):
         pacer.hear_a_trainer(at_s, awake_s)
         duty = Duty(0, 0, "training", 0, step, took_s=1.0)
         pacer.hear(replace(beat, duties=(duty,)), View(), False, at_s)
-    assert pacer.stood_s == stood_s
+    assert pacer.pace(Now(46, 0)).stood_s == stood_s
 
 
 @pytest.mark.parametrize(("is_awake", "stood_s"), [(True, 40), (False, 0)])
@@ -34,4 +34,4 @@ def test_a_coordinator_does_not_charge_the_job_for_its_own_pause(is_awake, stood
         if at_s in steps:
             duty = Duty(0, 0, "training", 0, steps[at_s], took_s=1.0)
             keeper.hear(replace(beat, duties=(duty,)), at_s)
-    assert keeper.pacer.stood_s == stood_s
+    assert keeper.pace(Now(46, 0)).stood_s == stood_s

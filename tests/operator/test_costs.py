@@ -36,8 +36,9 @@ CASES = {
 }
 
 
-def shown_and_seen(job, *faults, seed=0, **timing):
-    scenario = scene(*faults, job=job, timing=TIMING | timing, duration_s=110, seed=seed)
+def shown_and_seen(job, *faults, seed=0, pause=(), **timing):
+    tables = {"job": job, "timing": TIMING | timing, "pause": list(pause)}
+    scenario = scene(*faults, **tables, duration_s=110, seed=seed)
     observed, history = run(scenario), History()
     for _, value in sorted({each.slot: each.value for each in observed.of(Chosen)}.items()):
         history.apply(value)
@@ -123,3 +124,74 @@ def test_a_host_that_is_slow_no_more_is_not_charged_for_an_evaluation():
     costs._pace, costs.open = records.Pace(0, 100, 0, 1.0), [charge]
     (later,) = costs.so_far(records.Pace(0, 150, 70 * 10**9, 1.0), 70 * 10**9)
     assert later.lost_s == 0
+
+
+def test_a_slow_host_with_no_verdict_is_charged_for_the_time_that_it_costs():
+    report, outcome = shown_and_seen({"spares": 0}, fault("straggler", "h3", at_s=20, factor=1.2))
+    assert report.lost_s == pytest.approx(outcome.cost.lost_s, rel=0.25)
+    assert [(each.cause, each.times) for each in report.causes] == [("slowed", 1)]
+
+
+def stall(at_s, for_s, **keys):
+    return fault("common_cause", "all", mode="storage_stall", at_s=at_s, for_s=for_s, **keys)
+
+
+PATIENT = {"collective_timeout_s": 600, "step_s": 1}
+SMALL = {"tp": 1, "pp": 1, "dp": 3, "spares": 1}
+EVALUATION = {"kind": "evaluation", "every_steps": 20, "for_s": 15, "declared": True}
+NO_VERDICT = {
+    "one stall": (SMALL, stall(10, 30)),
+    "two alike, and close together": (SMALL, stall(10, 20), stall(33, 20, id="again")),
+    "a short one, just before an incident": (
+        SMALL,
+        stall(10, 4),
+        fault("gpu_fatal", "h1", at_s=16),
+    ),
+    "a script with no steps": (SMALL | {"elastic": False}, stall(10, 30)),
+    "coordinators restart": (SMALL, stall(10, 30), fault("coord_crash", "all", at_s=20, for_s=5)),
+    "no quorum": (SMALL, stall(10, 30), fault("coord_crash", "c1", "c2", at_s=20, for_s=40)),
+    "the proposer is paused past its end": (
+        SMALL,
+        stall(10, 10),
+        fault("coord_stall", "c0", what="process", at_s=15, for_s=30),
+    ),
+}
+
+
+@pytest.mark.parametrize("case", NO_VERDICT)
+def test_a_stall_that_ends_with_no_verdict_is_counted_once(case):
+    report, outcome = shown_and_seen(*NO_VERDICT[case], **PATIENT)
+    assert report.causes[0].cause == "stood"
+    assert report.lost_s == pytest.approx(outcome.cost.lost_s, abs=0.4)
+    assert report.goodput < 0.97 and not report.unheard_s
+
+
+def test_a_declared_evaluation_is_no_loss():
+    report, _ = shown_and_seen(SMALL, pause=[EVALUATION], **PATIENT)
+    assert (report.goodput, report.disturbances) == (1.0, ())
+
+
+def test_an_evaluation_that_nobody_heard_is_shown_as_unknown():
+    cut = fault("mgmt_partition", "all", at_s=17, for_s=22)
+    report, _ = shown_and_seen(SMALL, cut, pause=[EVALUATION], **PATIENT)
+    assert (report.brief, report.unmeasured) == ("up to 15.0 s", 1)
+    assert report.goodput_brief.endswith("and 100.00%")
+
+
+@pytest.mark.parametrize(
+    ("pause", "step_s"),
+    [(EVALUATION, 1), ({"kind": "checkpoint", "every_steps": 20, "for_s": 0.9}, 0.44)],
+    ids=["declared", "a threefold step that is not"],
+)
+def test_an_incident_is_not_charged_for_the_scripts_own_pauses(pause, step_s):
+    timing, pause = PATIENT | {"step_s": step_s, "resync_s": 20}, {"declared": False} | pause
+    report, outcome = shown_and_seen(
+        SMALL, fault("host_crash", "h1", at_s=15), pause=[pause], **timing
+    )
+    assert report.lost_s == pytest.approx(outcome.cost.lost_s, abs=0.15)
+
+
+def test_a_very_slow_hosts_first_steps_are_not_charged_as_stalls_too():
+    report, outcome = shown_and_seen(ROOMY, fault("straggler", "h3", at_s=20, factor=4))
+    assert [each.cause for each in report.causes] == ["slow"]
+    assert report.lost_s == pytest.approx(outcome.cost.lost_s, rel=0.1)

@@ -241,7 +241,7 @@ def report(found: Report) -> list[str]:
         lines.append(f"The cost of {unknown} is not known.")
     if found.unheard_s:
         unheard = words.seconds(found.unheard_s)
-        lines.append(f"For {unheard} no training host was heard, so the job may have trained.")
+        lines.append(f"For {unheard} no training host was heard, so the job may have been at work.")
     if not found.counts_redone:
         lines.append("That leaves out any work that the script redid, since it reports no steps.")
     if found.causes:

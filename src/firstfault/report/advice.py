@@ -39,6 +39,8 @@ CAUSES = {
     "passed": "ranks gave up",
     "sit_out": "sit-out with no verdict",
     "unruled": "stall with no verdict yet",
+    "stood": "stall or undeclared pause, with no verdict",
+    "slowed": "slow host with no verdict",
     "unheard": "no rank heard to move",
     "outage": "the whole job stood still, unheard",
     "last_stall": "stalled or unheard at the job's end",

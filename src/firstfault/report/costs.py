@@ -13,10 +13,14 @@ so then its charge only counts the steps that it misses. A slow host is also cha
 by which it was named, and for those that it slows while it keeps its place. A job that is ended as
 it stands still, with no verdict, is charged for that. If its hosts were not heard at the end, it
 may have trained, so that part of a loss is marked.
+
+A stamp also tells of the delays that its proposer saw since the last. The script's own pauses are
+no loss. Where no charge pays for the period, stalls and a slow host get charges with no incident.
 Nothing is decided on these figures. See journal/what-an-incident-cost.md.
 """
 
 import math
+from collections import deque
 from collections.abc import Iterable
 
 from msgspec import Struct
@@ -30,6 +34,7 @@ from firstfault.records import Entry, Pace
 from firstfault.recovery.state import JobState
 
 FIRST_STAMPED_FORMAT = 3  # of records
+MAX_STALLS_KEPT = 20  # a slow host is named by so many steps at most
 
 
 class Charge(Struct):
@@ -69,12 +74,21 @@ class Costs:
         self._pace: Pace | None = None  # the latest stamp
         self._paying: list[Charge] = []  # those of `open` that may still cost the others time
         self._usual: Pace | None = None  # the latest stamp that knew the usual step
+        self.stalls: deque[Charge] = deque(maxlen=MAX_STALLS_KEPT)  # the latest with no verdict
         self._copying: set[int] = set()  # replicas that were last admitted at a boundary
         self.clocks_s: dict[str, float] = {}  # of the entry with which the disturbance began
 
     @property
     def disturbed(self) -> bool:
         return bool(self._paying)
+
+    @property
+    def latest(self) -> Pace | None:
+        return self._pace
+
+    @property
+    def learned_step_s(self) -> float:
+        return self._usual.step_s if self._usual else 0.0
 
     def apply(self, entry: Entry) -> None:
         """Call it just after the job's state has applied the same entry."""
@@ -84,6 +98,7 @@ class Costs:
         rejoined = set(record.replicas) if isinstance(record, records.Healed) else set()
         if pace:
             self._count(pace, self.open, rejoined - self._copying)
+            self._charge_delays(pace)
         self._note_copying(record, rejoined)
         if isinstance(record, records.Begin | records.End):
             if isinstance(record, records.End) and record.reason != "finished":
@@ -136,6 +151,33 @@ class Costs:
         self._share_overdue(pace, copies, now_ns)
         return copies
 
+    def delays(self, pace: Pace, charges: list[Charge]) -> list[Charge]:
+        """The new charges for a stamp's delays. `charges` are the open ones, or their copies."""
+        if self._paying:
+            return []
+        found = []
+        if pace.stood_s:
+            stall = Charge("stood", pace.at_ns, set(), lost_s=pace.stood_s, settled=True)
+            stall.from_ns, stall.unheard_s = _before(pace, pace.stood_s), pace.stood_unheard_s
+            found.append(stall)
+        slowed = next((each for each in charges if each.slow_host), None)
+        if slowed and slowed.incident:  # its verdict's charge counts these steps
+            return found
+        if slowed and slowed.slow_host != pace.slow_host:
+            slowed.slow_host, slowed = "", None
+        if pace.slow_s and not slowed:
+            slowed = Charge("slowed", pace.at_ns, set(), slow_host=pace.slow_host)
+            slowed.from_ns = _before(pace, pace.slow_s)
+            found.append(slowed)
+        if slowed:
+            slowed.lost_s, slowed.paid_ns = slowed.lost_s + pace.slow_s, pace.at_ns
+        return found
+
+    def _charge_delays(self, pace: Pace) -> None:
+        for charge in self.delays(pace, self.open):
+            self.charges.append(charge)
+            (self.stalls if charge.settled else self.open).append(charge)
+
     def _is_later(self, pace: Pace) -> bool:
         """Coordinators see the same step at slightly different times, and one may lag another."""
         last = self._pace
@@ -154,7 +196,7 @@ class Costs:
         if last is None or not self._is_later(pace):
             return
         gained, step_s = pace.step - last.step, self._usual_s(pace)
-        stood_s = max(0.0, (pace.at_ns - last.at_ns) / 1e9 - pace.ran_s)
+        stood_s = max(0.0, (pace.at_ns - last.at_ns) / 1e9 - pace.ran_s - pace.paused_s)
         for charge in self._share(stood_s - gained * step_s, charges, pace.at_ns):
             charge.steps += abs(gained)
             charge.margin_s = _margin_s(self._usual or pace, charge.steps)
@@ -253,10 +295,9 @@ class Costs:
         seen = bundle.decode(ruling.bundle).laggard if charge.cause == "slow" else None
         if isinstance(seen, Slowness) and seen.delay_s and (slow := slowdown(seen)):
             charge.lost_s, charge.usual_s = slow.samples * seen.delay_s, self._step_without_s(seen)
-            for each in self.open:  # the job keeps the pace of its slowest host
-                each.slow_host = ""
-            charge.slow_host, charge.delay_s = verdict.hosts[0], seen.delay_s
             charge.from_ns = wall_ns - int(slow.samples * (charge.usual_s + seen.delay_s) * 1e9)
+            self._take_over_slow_steps(charge, verdict.hosts[0])
+            charge.slow_host, charge.delay_s = verdict.hosts[0], seen.delay_s
         for earlier in [e for e in self.open if e.cause == "sit_out" and e.replicas & replicas]:
             charge.replicas |= earlier.replicas
             charge.wall_ns = min(charge.wall_ns, earlier.wall_ns)
@@ -268,6 +309,18 @@ class Costs:
             earlier.cause, earlier.settled = "", True
         self.open = [each for each in self.open if not each.settled]
         return [charge]
+
+    def _take_over_slow_steps(self, charge: Charge, host: str) -> None:
+        """Those that were charged before its verdict, as stalls or as its own, count only once."""
+        since_ns = 2 * charge.from_ns - charge.wall_ns  # it may have been slow before its window
+        earlier = [each for each in self.stalls if each.cause and each.from_ns > since_ns]
+        earlier += [each for each in self.open if (each.cause, each.slow_host) == ("slowed", host)]
+        charge.lost_s = max(charge.lost_s, sum(each.lost_s for each in earlier))
+        for each in earlier:
+            charge.from_ns = min(charge.from_ns, each.from_ns)
+            each.cause, each.lost_s, each.settled = "", 0.0, True
+        for each in self.open:  # the job keeps the pace of its slowest host
+            each.slow_host = ""
 
     def _step_without_s(self, seen: Slowness) -> float:
         """The job's step without its slow host. Each measure of that can only fall short.
@@ -305,6 +358,10 @@ class Costs:
         for charge in self.open:
             charge.settled = True
         self.open, self._paying, self._pace, self._usual = [], [], None, None
+
+
+def _before(pace: Pace, by_s: float) -> int:
+    return pace.at_ns - int(by_s * 1e9)
 
 
 def _margin_s(usual: Pace, steps: int) -> float:

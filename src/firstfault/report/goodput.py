@@ -2,6 +2,7 @@
 
 import math
 from collections import defaultdict
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -24,6 +25,9 @@ class Figures:
             costs.so_far(live.pace, now_ns - live.jumped_ns) if live else costs.so_far(None, now_ns)
         )
         self._current = dict(zip(map(id, costs.open), so_far, strict=True))
+        # Delays that have yet to be stamped. A record that only one of the two knows may have them.
+        is_level = live and live.slot == history.state.slot and history.state.running
+        self._untold = costs.delays(live.pace, so_far) if is_level and live and live.pace else []
 
     def of_incident(self, number: int) -> Cost:
         index = self._history.courses.peek(number - 1).charge
@@ -32,7 +36,9 @@ class Figures:
 
     def since(self, wall_ns: int) -> list[Charge]:
         charges = (self._current.get(id(charge), charge) for charge in self._history.charges)
-        parts = (_part_since(charge, wall_ns) for charge in charges if charge.cause)
+        parts = (
+            _part_since(charge, wall_ns) for charge in chain(charges, self._untold) if charge.cause
+        )
         return [part for part in parts if part]
 
 

@@ -210,7 +210,8 @@ class History:
         told = (self.quarantines, self.raised, self.concluded)
         for packed in (self.rows, self.courses, self.briefs, *told):
             packed.pack()
-        self.charges.pack(lambda charge: not charge.settled)
+        # A slow host's verdict may yet take over one of the latest stalls.
+        self.charges.pack(lambda charge: not charge.settled or charge in self.costs.stalls)
 
     def _note_clocks(self, record: records.Record) -> None:
         """A storm bears the epoch that caused it, and may go on into the next."""

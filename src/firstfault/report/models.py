@@ -50,7 +50,7 @@ class Cost(Struct, frozen=True):
     shared: bool = False  # it is an equal share of what overlapping disturbances cost
     counts_redone: bool = True  # not for a script with no steps, whose redone work is unseen
     margin_s: float = 0.0  # by which `lost_s` may be off, going by how much the usual steps vary
-    unheard_s: float = 0.0  # of `lost_s`, with no training host heard. The job may have trained
+    unheard_s: float = 0.0  # of `lost_s`, with no training host heard, so perhaps not lost
     brief: str = ""  # those three in words
     text: str = ""  # all of it in words
 

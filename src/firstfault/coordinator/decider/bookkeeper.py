@@ -23,6 +23,7 @@ class Bookkeeper:
     def __init__(self, state: JobState) -> None:
         self._state, self.costs = state, Costs(state)
         self.pacer, self.host_clocks = Pacer(), HostClocks()
+        self._brief_pacer()
         self._listened_to_s = 0.0  # with no pause of this process since it last heard a trainer
         self._began_at: Now | None = None  # the disturbance that is under way
         self._apart_ns: int | None = None  # this clock, then, from that of its first record
@@ -72,16 +73,22 @@ class Bookkeeper:
     def restore(self, costs: Costs, now: Now) -> None:
         vars(self.costs).update(vars(costs), _state=self._state)
         self._began_at, self._apart_ns = now, None
+        self.pacer.charged_up_to(self.costs.latest, now.mono_s)
+        self._brief_pacer()
 
     def apply(self, entry: Entry, now: Now) -> None:
         if self._began_at is None or not self.costs.disturbed:
             self._began_at, self._apart_ns = now, self.host_clocks.apart_ns(entry.clocks_s, now)
+        was_disturbed, pace = self.costs.disturbed, entry.pace
         self.costs.apply(entry)
         self.costs.forget_settled()
         if isinstance(entry.record, records.Begin):
             self.pacer = Pacer()
-        elif self.costs.disturbed or _tells_of_an_outage(entry.record):
-            self.pacer.charged_up_to(now.mono_s)
+        elif was_disturbed or self.costs.disturbed or (pace and pace.stood_s):
+            self.pacer.charged_up_to(pace or self.costs.latest, now.mono_s)
+        elif pace and pace.slow_s:
+            self.pacer.delays.told_up_to(pace)
+        self._brief_pacer()
         if records.plan_of(entry.record) or isinstance(entry.record, records.Begin):
             self.host_clocks.forget_earlier_settings()
         elif isinstance(entry.record, records.ClockSet):
@@ -93,11 +100,20 @@ class Bookkeeper:
             self._listened_to_s = now.mono_s
         if self.costs.disturbed and self.costs.is_due(self.pace(now)):
             return records.Note("pace", "the job is moving again")
-        if stood_s := round(self.pacer.stood_s, 1):
-            text = f"the job stood still for {stood_s:g} s, while none of its hosts was heard"
-            return records.Note("pace", text, stood_s=stood_s)
+        if (
+            self._state.running
+            and self.pacer.delays.is_due(now.mono_s)
+            and (pace := self.pace(now))
+        ):
+            return records.Note("pace", _delays_in_words(pace))
         return self.host_clocks.next_record(self.steady(now))
 
+    def _brief_pacer(self) -> None:
+        self.pacer.job, self.pacer.recorded_step_s = self._state.job, self.costs.learned_step_s
 
-def _tells_of_an_outage(record: Record) -> bool:
-    return isinstance(record, records.Note) and record.stood_s > 0
+
+def _delays_in_words(pace: Pace) -> str:
+    if not pace.stood_s:
+        return f"{pace.slow_host} has slowed the job by {pace.slow_s:.1f} s"
+    unheard = f", and none of its hosts was heard for {pace.stood_unheard_s:.1f} s"
+    return f"the job stood still for {pace.stood_s:.1f} s{unheard * bool(pace.stood_unheard_s)}"
