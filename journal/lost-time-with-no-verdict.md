@@ -51,3 +51,10 @@ Virtual runs of 110 s, against the twin run with no fault. Seconds lost:
 The first build charged a fourfold host's first steps as two stalls, and left its verdict 0.2 s of 11.9. The verdict now takes those over.
 
 A stall that begins and ends while every coordinator is down is not counted. One that has restarted cannot tell whether the others saw that period.
+
+## Whose cost it is
+
+- A verdict took over its sit-out's lost time, but not the steps on which the margin rests. So a hang's margin covered only the steps after its verdict. Early verdicts
+  showed that, by moving the verdict: with four usual steps known, the margin went from under 5 s to 6.4 s with no change in the run. Over the whole period it is 9.1 s.
+- A replica that fails again before it has trained moves to the later incident's charge. The first had been charged every step that it missed.
+- The hosts of an ambiguous verdict share its cost, so that the rows by host add up.

@@ -77,3 +77,13 @@ That is far too few to show a rate of 4 in 30,000.
   dies, and it could outlive `srun` by a moment. Killing `srun` alone on purpose gave the same result. Stopping everything
   first was not enough, since the kernel wakes stopped orphans. Children now die first, and four runs of four passed.
 - So a real `srun` that is killed ends every agent. The batch script does not notice, and keeps its allocation.
+
+## The age of the last step
+
+Two of the wrong answers above had one cause: `training` rested on whether a rank *counts* as moving, and nothing looked at what had been finished.
+A job that tells its steps is now `quiet` once its last step is older than twice a step and a settle time, however its ranks stir. Every screen gives that age.
+
+A script with no hints was given 5 s, which is two and a half of the 2 s steps in the hang that showed this. It now has 3 s. `quiet` no longer says that the pause is
+"declared or usual", which was false for that hang. It gives the age, which is always true, so a healthy pass of 4 s loses nothing by reading as quiet.
+
+Stuck ranks that stir in a script with no hints still read as `training` after each move. Heartbeats do not count such a script's finished operations, and I did not add that.

@@ -3,7 +3,7 @@
 import pytest
 
 from firstfault import records
-from firstfault.report import goodput
+from firstfault.report import goodput, incidents
 from firstfault.report.costs import Charge, Costs
 from firstfault.report.history import History
 from firstfault.sim.history import Chosen
@@ -36,12 +36,24 @@ CASES = {
 }
 
 
+def history_of(observed):
+    history = History()
+    for _, value in sorted({each.slot: each.value for each in observed.of(Chosen)}.items()):
+        history.apply(value)
+    return history
+
+
+def details(*faults, **tables):
+    history = history_of(run(scene(*faults, **tables)))
+    figures = goodput.Figures(history, None, history.rows[-1].wall_ns)
+    numbers = (each.number for each in history.briefs)
+    return [incidents.detail(history, None, figures, number, {}) for number in numbers]
+
+
 def shown_and_seen(job, *faults, seed=0, pause=(), **timing):
     tables = {"job": job, "timing": TIMING | timing, "pause": list(pause)}
     scenario = scene(*faults, **tables, duration_s=110, seed=seed)
-    observed, history = run(scenario), History()
-    for _, value in sorted({each.slot: each.value for each in observed.of(Chosen)}.items()):
-        history.apply(value)
+    history = history_of(observed := run(scenario))
     report = goodput.report(history, None, history.rows[-1].wall_ns, None)
     return report, conclude(scenario, observed)
 
@@ -61,11 +73,12 @@ def test_with_uneven_steps_the_margin_nearly_always_covers_the_time_that_the_job
     covered = 0
     for seed, case in enumerate(["dead GPU", "hang", "rollback"] * 4):
         report, outcome = shown_and_seen(*CASES[case], seed=seed, uneven=0.3)
-        assert 0 < report.margin_s < 5
+        # A hang's margin also covers the steps from its sit-out to its plan.
+        assert 0 < report.margin_s < (10 if case == "hang" else 5)
         (only,) = (each.cost.brief for each in report.disturbances)
         assert {each.brief for each in (report, *report.causes, *report.offenders)} == {only}
         covered += abs(report.lost_s - outcome.cost.lost_s) <= report.margin_s
-    assert covered >= 9  # of 12, where 19 in 20 are expected
+    assert covered >= 10  # of 12, where 19 in 20 are expected
 
 
 def test_an_unchanged_script_is_charged_until_it_moves_again_even_with_no_quorum():
@@ -195,3 +208,28 @@ def test_a_very_slow_hosts_first_steps_are_not_charged_as_stalls_too():
     report, outcome = shown_and_seen(ROOMY, fault("straggler", "h3", at_s=20, factor=4))
     assert [each.cause for each in report.causes] == ["slow"]
     assert report.lost_s == pytest.approx(outcome.cost.lost_s, rel=0.1)
+
+
+def test_a_verdicts_time_includes_that_for_which_every_coordinator_was_down():
+    down = fault("coord_crash", "all", at_s=10, for_s=20)
+    timing = {"step_s": 1, "collective_timeout_s": 10}
+    frozen = fault("host_freeze", "h0", at_s=15, for_s=35)
+    (found,) = details(down, frozen, job=ROOMY, timing=timing, duration_s=40)
+    assert 15 < sum(found.spent_s.values()) < 20 and found.spent_s["decide"] > 12
+
+
+def test_a_replacement_that_fails_before_it_trains_leaves_the_rest_to_the_next_incident():
+    faults = fault("gpu_fatal", "h1", at_s=8), fault("gpu_fatal", "spare0", at_s=12, id="again")
+    timing = {"step_s": 1, "collective_timeout_s": 10, "resync_s": 10}
+    first, then = details(*faults, job=SMALL | {"spares": 2}, timing=timing, duration_s=35)
+    assert (first.incident.superseded_by, then.incident.supersedes) == (2, (1,))
+    assert [each.name for each in first.milestones] == ["verdict", "plan"]
+    assert then.milestones[-1].after_s > 10
+    dropped = [each.incident.cost.replica_steps_dropped for each in (first, then)]
+    assert dropped == pytest.approx([4, 11], abs=1)
+
+
+def test_the_hosts_of_an_ambiguous_verdict_share_its_cost():
+    report, _ = shown_and_seen(*CASES["dead path"])
+    assert len(report.offenders) == 2
+    assert sum(each.lost_s for each in report.offenders) == pytest.approx(report.lost_s, abs=0.01)

@@ -255,3 +255,47 @@ def test_a_spare_behind_a_dead_path_says_why_it_is_not_ready(page, tmp_path):
     with serving(tmp_path, ledger) as url:
         page.goto(f"{url}/#host=s1")
         expect(page.locator("#why")).to_contain_text("not ready: its path to s0 was dead")
+
+
+def test_a_hosts_card_opens_beside_an_unknown_incident_and_closes_with_escape(page, url):
+    page.goto(f"{url}/#incident=9&host=h3")
+    expect(page.locator("#why")).to_contain_text("h3 was not blamed")
+    page.keyboard.press("Escape")
+    expect(page.locator("#why")).to_be_hidden()
+
+
+def test_a_hosts_card_has_its_errors_before_any_incident(page, tmp_path):
+    ledger = Ledger()
+    ledger.add(records.Begin(Scene().job))
+    with serving(tmp_path, ledger) as url:
+        store(tmp_path, {"h1": [(time.time_ns(), 22)]})
+        page.goto(f"{url}/#host=h1")
+        expect(page.locator("#why")).to_contain_text("It logged 22 errors in the current epoch")
+        assert "22 errors" in run("why", "h1", "-c", tmp_path / "firstfault.toml").output
+
+
+def test_the_keyboard_stays_in_a_list_whose_last_rows_are_shown(page, url, ledger):
+    for _ in range(20):
+        ledger.add(records.Pause())
+    page.goto(url)
+    page.locator("#history button").press("Enter")
+    expect(page.locator("#history")).to_be_focused()
+
+
+def test_a_page_whose_coordinator_has_died_gives_its_age_and_the_others(page, tmp_path, ledger):
+    dead = []
+
+    def with_a_peer(route):
+        status = route.fetch().json()
+        peer = {"name": "c1", "state": "voting", "location": {"host": "::1", "api_port": 7}}
+        status["quorum"]["members"].append(peer)
+        route.fulfill(json=status | {"attention": ["Do this."]})
+
+    with serving(tmp_path, ledger) as url:
+        page.route("**/v1/status", lambda route: route.abort() if dead else with_a_peer(route))
+        page.goto(url)
+        expect(page.locator("#banner.urgent")).to_be_visible()
+        dead.append(True)
+        expect(page.locator("#offline")).to_contain_text(re.compile(r"is [\d.]+ m?s old"))
+        expect(page.locator("#banner")).to_have_css("filter", "grayscale(1)")
+        expect(page.locator("#offline a")).to_have_attribute("href", "http://[::1]:7/")

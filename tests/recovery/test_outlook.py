@@ -186,3 +186,14 @@ def test_a_coordinator_does_not_take_its_own_pause_for_the_jobs():
     job = Watched(elastic=True, timing=replace(CAUTIOUS_TIMING, step_s=0.1))
     job.run(3, *STEPS)
     assert set(job.run(2.9) + job.run(3, *STEPS)) <= {"training", "unheard"}
+
+
+def test_ranks_that_stir_and_finish_no_step_are_not_training(monkeypatch):
+    job, duty = Watched(elastic=True), Watched._duty
+    monkeypatch.setattr(Watched, "_duty", lambda *its: replace(duty(*its), took_s=TICK_S))
+    job.run(5, *STEPS)
+    assert job.run(6, "moves", "moves", "moves") == ["training", "quiet"]
+    shown = status(job.history, job.decider.live(job.now), None, ())
+    assert shown.progress_age_s == pytest.approx(6, abs=0.6)
+    assert shown.headline.startswith(f"No step has finished for {shown.progress_age_s} s")
+    assert job.run(1, *STEPS) == ["quiet", "training"]

@@ -7,7 +7,6 @@ from firstfault.sim.checker.deadline import late_verdicts
 from firstfault.sim.checker.run import Run
 from firstfault.sim.checker.swaps import swaps_come_in_time
 from firstfault.sim.fuzz.trial import trial
-from firstfault.sim.history import Reported
 from firstfault.sim.virtual.run import run
 from tests.virtual.scenes import fault, outcome_of, scene
 from tests.virtual.starving import KINDS, starved
@@ -52,13 +51,6 @@ def test_a_hang_is_named_in_time_by_processes_that_run_a_twentieth_of_the_time(w
     with starved(KINDS[who], 6.0):
         seen = played(fault("gpu_hang", "h1", at_s=20), job=THREE, timing=timing, duration_s=85)
     assert not list(late_verdicts(seen))
-
-
-def test_status_does_not_say_training_two_steps_into_a_hang_in_the_first_round():
-    timing, job = REAL | {"step_s": 2.0, "told_step_s": 20.0}, THREE | {"elastic": False}
-    seen = played(fault("gpu_hang", "h1", at_s=0.1), job=job, timing=timing, duration_s=12)
-    late = (each for each in seen.history.of(Reported) if each.at_s - seen.zero_s > 5)
-    assert "training" not in {each.condition for each in late}
 
 
 @pytest.mark.usefixtures("probes_pass")

@@ -35,7 +35,7 @@ class Console:
     def record(self, entry: records.Entry) -> None:
         record = entry.record
         if isinstance(record, records.Ruling):
-            for line in render.verdict_lines(record.verdict):
+            for line in render.verdict_lines(record.verdict, is_settled=bool(record.plan)):
                 self.say(line)
             if record.held:
                 self.say(f"The plan waits: {record.held}")
@@ -44,6 +44,8 @@ class Console:
             self._sitting.difference_update(plan.replicas)
         for closing in records.closings_of(record):
             self.say(words.closing_line(closing))
+        if isinstance(record, records.Lasted):
+            self.say(entries.describe(entry, 0))
         if isinstance(record, records.Diagnosed):
             self.say(entries.conclusions(record))
         if isinstance(record, records.SitOut):

@@ -8,10 +8,9 @@ from collections.abc import Iterable, Mapping
 
 from firstfault.attribution.verdict import Finding, Link, Verdict, common_claim
 from firstfault.job import hostlist
-from firstfault.report.words import claim_line, count
+from firstfault.report.words import MAX_LEADS, claim_line, count, lead_lines, may_return
 
 MAX_FINDINGS = 3  # shown unless the whole verdict is asked for
-MAX_LEADS = 5
 MAX_WAITS = 3
 MAX_LINE_LENGTH = 240
 
@@ -47,18 +46,23 @@ def headline(verdict: Verdict, length: int | None = None) -> str:
     return (clip(text, length - len(end)) if length else text) + end
 
 
-def verdict_lines(verdict: Verdict, *, full: bool = False, shown: str = "") -> list[str]:
+def verdict_lines(
+    verdict: Verdict, *, full: bool = False, shown: str = "", is_settled: bool = False
+) -> list[str]:
     """The verdict, its chain and the cleared suspects, in about ten lines unless `full`.
 
     `shown` is its claim in words, if more is known by now than the verdict itself shows.
+    `is_settled` says that a provisional verdict is so no longer.
     """
     label = "Verdict: "
     lines = [label + headline(verdict, None if full else MAX_LINE_LENGTH - len(label))]
     if shown := shown or claim_line(verdict):
         lines.append(f"  {'claim':<8} {shown}")
+    if verdict.provisional and not is_settled:
+        lines.append(f"Provisional: {may_return(verdict)}")
     if verdict.refines is not None:
         lines.append(f"  refines incident {verdict.refines}")
-    lines += _lead_lines(verdict, full)
+    lines += lead_lines(verdict.leads, len(verdict.leads) if full else MAX_LEADS)
     findings = verdict.findings if full else verdict.findings[:MAX_FINDINGS]
     for finding in findings:
         several = f": {finding.summary}" if len(verdict.findings) > 1 else ""
@@ -72,14 +76,6 @@ def verdict_lines(verdict: Verdict, *, full: bool = False, shown: str = "") -> l
         suspected_as = cleared.suspected_as.replace("_", " ")
         lines.append(f"  {cleared.host} ({suspected_as}): {cleared.because}")
     return [inert(line) if full else clip(inert(line)) for line in lines]
-
-
-def _lead_lines(verdict: Verdict, full: bool) -> list[str]:
-    leads = verdict.leads if full else verdict.leads[:MAX_LEADS]
-    lines = [f"Lead: {each.host} (not blamed): {each.why}" for each in leads]
-    if rest := verdict.leads[len(leads) :]:
-        lines.append(f"Less likely leads: {hosts(each.host for each in rest)}")
-    return lines
 
 
 def _finding_lines(finding: Finding, full: bool) -> list[str]:

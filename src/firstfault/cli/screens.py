@@ -16,6 +16,7 @@ from firstfault.report.models import (
     HostRow,
     IncidentDetail,
     IncidentRow,
+    Logged,
     Mention,
     Report,
     Status,
@@ -62,6 +63,9 @@ def _job_facts(found: Status) -> Iterable[tuple[str, str]]:
         else "no known checkpoint"
     )
     yield "Progress", f"{step}{saved}, epoch {found.epoch}, view {found.view}"
+    if found.progress_age_s is not None:
+        what = "a step finished" if found.step else "a rank moved"
+        yield "Latest", f"{what} {words.seconds(found.progress_age_s)} ago"
     ready = f", {len(found.ready_spares)} ready" if found.coordinator else ""
     listed = f" ({render.hosts(found.spares)})" if found.spares else ""
     yield "Spares", f"{len(found.spares)} in the pool{listed}{ready}"
@@ -80,6 +84,7 @@ def _trouble_facts(found: Status) -> Iterable[tuple[str, str]]:
         yield "Incident", f"{last.number} at {stamp(last.wall_ns)}, {last.status}: {last.summary}"
         if last.shown:
             yield "", last.shown
+        yield from (("", line) for line in words.lead_lines(last.leads))
         if last.diagnosis:
             yield "", f"diagnosis: {last.diagnosis}"
         yield "", f"{last.action} (see `firstfault explain {last.number}`)"
@@ -94,14 +99,21 @@ def incidents(rows: Iterable[IncidentRow]) -> list[str]:
         ["#", "TIME", "OUTCOME", "HOSTS", "CLAIM", "DIAGNOSIS", "STATUS", "CLOSED", "LOST",
          "SUMMARY AND ACTION"],
         [
-            (r.number, stamp(r.wall_ns), r.outcome, clip(render.hosts(r.hosts), 30),
+            (r.number, stamp(r.wall_ns), r.outcome, clip(_named(r), 30),
              "fault" if r.broken else r.claim or "-",
-             ",".join(sorted({each.stage for each in r.tested})) or "-", r.status,
+             ",".join(sorted({each.stage for each in r.tested})) or "-",
+             "provisional" if r.provisional else r.status,
              "cleared" if r.cleared_by else r.closed or "-", _lost(r.cost),
              f"{clip(r.summary, 100)} -> {clip(r.action, 100)}")
             for r in rows
         ],
     )  # fmt: skip
+
+
+def _named(row: IncidentRow) -> str:
+    if row.hosts or not row.leads:
+        return render.hosts(row.hosts)
+    return inert(f"none (lead: {row.leads[0].host})")
 
 
 def _lost(cost: Cost | None) -> str:
@@ -113,7 +125,9 @@ def _lost(cost: Cost | None) -> str:
 def incident(found: IncidentDetail, *, full: bool) -> list[str]:
     row = found.incident
     lines = [f"Incident {row.number} at {stamp(row.wall_ns)}: {row.status}"]
-    lines += render.verdict_lines(found.completed, full=full, shown=row.shown)
+    lines += render.verdict_lines(
+        found.completed, full=full, shown=row.shown, is_settled=not row.provisional
+    )
     facts = [f"Diagnosis: {row.diagnosis}"] if row.diagnosis else []
     facts.append(f"Action: {row.action}")
     if row.closing:
@@ -177,16 +191,25 @@ def why(found: Why) -> list[str]:
         )
         for m in found.mentions
     ]
+    if found.outside:
+        lines += [found.outside.because, *_errors(found.outside)]
     for logged in found.logged:
-        part = [f"Incident {words.numbers(logged.incidents)}: {logged.because}"]
-        part += [f"  path     {link}" for link in logged.path]
-        part += [f"  kinds    {render.by_kind(logged.kinds)}", f"  sample   {clip(logged.sample)}"]
+        part = [f"Incident {words.numbers(logged.incidents)}: {logged.because}", *_errors(logged)]
         parts.append((max(logged.incidents), part))
     lines += [line for _, part in sorted(parts, key=lambda each: -each[0]) for line in part]
     lines += [f"At {stamp(each.wall_ns)}: {clip(each.text)}" for each in found.history]
     if found.unsearched:
         lines.append(f"For its errors in incident {found.unsearched} or before, add --incident N.")
     return [inert(line) for line in lines]
+
+
+def _errors(logged: Logged) -> list[str]:
+    path = [f"  path     {link}" for link in logged.path]
+    return [
+        *path,
+        f"  kinds    {render.by_kind(logged.kinds)}",
+        f"  sample   {clip(logged.sample)}",
+    ]
 
 
 def diagnosis(row: DiagnosisRow) -> str:

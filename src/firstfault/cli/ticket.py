@@ -37,7 +37,12 @@ def write(source: Source, found: IncidentDetail) -> list[str]:
         lines.append(f"Cost to the job: {row.cost.text}.")
     for host in row.hosts[:MAX_HOSTS]:
         lines += ["", *_host(source, found, host)]
-    lines += ["", *render.verdict_lines(verdict, full=True, shown=row.shown)[1:]]
+    lines += [
+        "",
+        *render.verdict_lines(verdict, full=True, shown=row.shown, is_settled=not row.provisional)[
+            1:
+        ],
+    ]
     lines += [line for text in found.advice for line in ("", f"Suggested: {text}")]
     lines += ["", f"The evidence is in the bundle that `firstfault export {row.number}` writes."]
     return [render.inert(line) for line in lines]

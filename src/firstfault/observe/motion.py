@@ -15,7 +15,7 @@ from firstfault.wire.messages import Duty, Heartbeat
 
 STEPS_KEPT = 9
 STEP_NEWS_S = 3.0  # for so long after a step, an operator is told that the job moves
-UNCOUNTED_PAUSE_S = 5.0  # the longest stillness that is shown as training, if no steps are told
+UNCOUNTED_PAUSE_S = 3.0  # the longest stillness that is shown as training, if no steps are told
 
 
 def is_in_the_view(duty: Duty, view: View) -> bool:
@@ -30,6 +30,7 @@ class Motion:
         self.moving_at_s = -inf  # when a rank was last known to be moving
         self.moved_at_s = -inf  # when one last really moved
         self._stepped_at_s = self._declared_at_s = -inf
+        self._latest_step_at_s = inf  # in this lineage
         self._busy_at_s = -inf  # when an unchanged script's rank was last outside any operation
         self._is_over = False
         self._took_s: deque[float] = deque(maxlen=STEPS_KEPT)  # by the hosts' own clocks
@@ -64,11 +65,13 @@ class Motion:
                     self._took_s.append(duty.took_s)
                 if stepped:
                     self._steps.append((duty.step, now_s))
+                    self._latest_step_at_s = now_s - duty.stepped_s if duty.step else inf
 
     def begin_lineage(self) -> None:
         """Its ranks count their steps again from a checkpoint."""
         self._is_over = False
         self._steps.clear()
+        self._latest_step_at_s = inf
 
     def step_s(self, timing: Timing) -> float:
         """How long a step has lately taken. The configured figure is only a guess."""
@@ -79,7 +82,7 @@ class Motion:
         return now_s - self._stepped_at_s <= STEP_NEWS_S
 
     def quiet_s(self, timing: Timing, now_s: float) -> float:
-        """Since any rank really moved, once no step can account for that; otherwise 0.
+        """Since the latest move or else step, once no step can account for that; otherwise 0.
 
         It goes by the quickest of the latest steps, since most of them may have held a pause.
         Where no steps are told, nothing shows that a stillness outside operations is part of one.
@@ -89,8 +92,12 @@ class Motion:
             step_s = 0.0
         limit_s = 2 * (step_s + timing.settle_s)
         if now_s - self._busy_at_s <= timing.settle_s and not self._took_s:
-            limit_s = min(limit_s, max(UNCOUNTED_PAUSE_S, 2 * timing.settle_s))
-        return still_s if inf > still_s > limit_s else 0.0
+            limit_s = min(limit_s, max(UNCOUNTED_PAUSE_S, timing.settle_s))
+        if inf > still_s > limit_s:
+            return still_s
+        step_age_s = now_s - self._latest_step_at_s  # ranks can stir, and yet finish no step
+        is_overdue = self._took_s and step_age_s > 2 * (self.step_s(timing) + timing.settle_s)
+        return step_age_s if is_overdue else 0.0
 
     def went_on_after(self, at_s: float, timing: Timing, has_steps: bool) -> bool:
         """Whether the job has since done work that needed every rank of the view."""

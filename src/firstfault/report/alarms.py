@@ -75,7 +75,8 @@ def seen(state: JobState, live: Live) -> Iterator[Alarm]:
     """Those that follow from what one coordinator hears."""
     if not state.running:
         return
-    if live.blocked and (held := state.held()) and not needs_only_tests(state, live):
+    held = [each for each in state.held() if not each.early]  # whose hosts may yet return
+    if live.blocked and held and not needs_only_tests(state, live):
         yield Alarm("no_plan", f"Incident {held[-1].number} has no plan: {live.blocked}.")
     if live.checkpoint_trouble:
         yield Alarm("checkpoints", f"Checkpoints are failing: {live.checkpoint_trouble}.")

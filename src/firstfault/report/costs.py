@@ -271,12 +271,21 @@ class Costs:
         closed = (self.by_incident.get(each.incident) for each in records.closings_of(record))
         found += [charge for charge in closed if charge and not charge.settled]
         if plan:
+            self._take_over_replicas(plan)
             found += [charge for charge in self.open if charge.replicas & set(plan.replicas)]
             unclaimed = set(plan.replicas).difference(*(charge.replicas for charge in self.open))
             if unclaimed and state.running:
                 found = found or [self._open(plan.trigger, entry.wall_ns, [])]
                 found[0].replicas |= unclaimed
         return found
+
+    def _take_over_replicas(self, plan: records.Plan) -> None:
+        """A replica that fails again before it has trained is out on the later account."""
+        own = next((each for each in self.open if each.incident in plan.incidents), None)
+        for each in self.open:
+            if own and each.incident and each.incident not in plan.incidents:
+                own.replicas |= each.replicas.intersection(plan.replicas)
+                each.replicas -= set(plan.replicas)
 
     def _charge_verdict(self, ruling: records.Ruling, wall_ns: int) -> list[Charge]:
         """It takes over the charges of its replicas that sat out before it."""
@@ -304,6 +313,8 @@ class Costs:
             charge.from_ns = min(charge.began_ns, earlier.began_ns)
             charge.paid_ns = max(charge.paid_ns, earlier.paid_ns)
             charge.lost_s, earlier.lost_s = charge.lost_s + earlier.lost_s, 0.0
+            charge.steps, earlier.steps = max(charge.steps, earlier.steps), 0
+            charge.margin_s = max(charge.margin_s, earlier.margin_s)
             charge.dropped, earlier.dropped = charge.dropped + earlier.dropped, 0
             charge.dropped_s, earlier.dropped_s = charge.dropped_s + earlier.dropped_s, 0.0
             earlier.cause, earlier.settled = "", True

@@ -125,6 +125,8 @@ def report(history: History, live: Live | None, now_ns: int, last_s: float | Non
         ) and not incident.is_cleared:
             for host in incident.hosts:
                 by_host[host].append(incident.number)
+            if incident.hosts and incident.number in numbered:
+                numbered[incident.number] = _split(numbered[incident.number], len(incident.hosts))
     offenders = []
     for host, numbers in by_host.items():
         share = _share(host, [numbered[number] for number in numbers if number in numbered])
@@ -154,6 +156,16 @@ def report(history: History, live: Live | None, now_ns: int, last_s: float | Non
             Disturbance(charge.wall_ns, charge.cause, charge.incident, _cost(charge))
             for charge in charges[-MAX_DISTURBANCES:]
         ),
+    )
+
+
+def _split(charge: Charge, ways: int) -> Charge:
+    return replace(
+        charge,
+        lost_s=charge.lost_s / ways,
+        margin_s=charge.margin_s / ways,
+        unheard_s=charge.unheard_s / ways,
+        dropped=charge.dropped // ways,
     )
 
 

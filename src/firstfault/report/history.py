@@ -52,6 +52,9 @@ class Course(Struct):
     stopped_ranks: bool = True  # if not, only its plan can make other hosts log errors
     tested: dict[str, DiagnosisRow] = {}  # by host, the last diagnosis that it led to
     broken: tuple[str, ...] = ()  # its hosts that its verdict, or anything since, shows to be
+    superseded_by: int | None = None  # the incident that restarted its replicas before they trained
+    supersedes: tuple[int, ...] = ()
+    unwatched_s: float = 0.0  # for which the job stood before its verdict's proposer had started
 
     @property
     def arose_in(self) -> int:
@@ -161,6 +164,7 @@ class History:
             course.roots, course.broken = record.verdict.hosts, faulty_hosts(record.verdict)
             self.claims.update(filter(None, [common_claim(record.verdict.findings)]))
             course.stopped_ranks = any(map(self._stops_ranks, record.verdict.findings))
+            course.unwatched_s = self._unwatched_s(entry, record) if course.stopped_ranks else 0.0
             self.courses.append(course)
             self.to_follow_up.add(len(self.courses))
         if plan := records.plan_of(record):
@@ -310,6 +314,13 @@ class History:
         trains_on = finding.trouble in ("slow", "flaky", "wrong")
         return bool(running or not finding.hosts) and not trains_on
 
+    def _unwatched_s(self, entry: Entry, ruling: records.Ruling) -> float:
+        """A coordinator that has timed no step has only just started, and so have its clocks."""
+        pace, step_s = entry.pace, self.costs.learned_step_s or self.state.job.timing.step_s
+        if not (pace and pace.step) or pace.samples:
+            return 0.0
+        return max(0.0, (entry.wall_ns - pace.at_ns) / 1e9 - step_s - sum(ruling.spent_s.values()))
+
     def _sat_out(self, ruling: records.Ruling) -> tuple[int | None, str]:
         state = self.state
         replicas = state.replicas_on(ruling.verdict.hosts)
@@ -327,6 +338,7 @@ class History:
         for number in plan.incidents:
             course = self.courses[number - 1]
             course.planned_wall_ns, course.restarted, course.swaps = wall_ns, holders, swaps
+        self._note_superseded(plan)
         refilled = (each for each in state.unsettled.values() if each.status == "parked")
         for incident in refilled if plan.trigger == "refill" else ():
             course = self.courses[incident.number - 1]
@@ -334,6 +346,16 @@ class History:
                 swap if swap.came else replace(swap, came=plan.moves.get(swap.place, ""))
                 for swap in course.swaps
             )
+
+    def _note_superseded(self, plan: records.Plan) -> None:
+        unproven = self.state.replicas.unproven
+        for earlier in self.state.unsettled.values() if plan.incidents else ():
+            course, later = self.courses[earlier.number - 1], plan.incidents[-1]
+            waiting = unproven.intersection(earlier.plan.replicas if earlier.plan else ())
+            is_own = earlier.number in plan.incidents or course.superseded_by
+            if waiting and waiting.issubset(plan.replicas) and not is_own:
+                course.superseded_by = later
+                self.courses[later - 1].supersedes += (earlier.number,)
 
     def _note_run(self, entry: Entry) -> None:
         state, last = self.state, self.runs[-1] if self.runs else None
@@ -355,6 +377,7 @@ class History:
             if (
                 plan
                 and incident.status == "healing"
+                and not course.superseded_by
                 and all(map(self.state.view.trains, plan.replicas))
             ):
                 course.admitted_wall_ns = wall_ns

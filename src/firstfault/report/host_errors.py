@@ -31,7 +31,10 @@ def logged(
     history: History, reader: EvidenceReader, host: str, incident: int | None
 ) -> Iterator[Logged]:
     """Newest first, and in each epoch last what nothing explains. It reads the disk."""
-    for epoch, numbers in epochs(history, incident).items():
+    searched = epochs(history, incident)
+    if not incident and history.state.view.epoch not in searched:
+        yield from _outside_any_incident(history, reader, host)
+    for epoch, numbers in searched.items():
         courses = {number: history.courses.peek(number - 1) for number in numbers}
         placed = {n: c for n, c in courses.items() if c.replicas_on([host])}
         rooted = {n for n in numbers if host in history.briefs.peek(n - 1).hosts}
@@ -59,6 +62,19 @@ def logged(
                 )
             elif incident in (None, *during):
                 yield _explained(history, host, during, counts, sample)
+
+
+def _outside_any_incident(history: History, reader: EvidenceReader, host: str) -> Iterator[Logged]:
+    kinds, sample = Counter[str](), ""
+    query = Query(hosts=(host,), roles=ERROR_ROLES, epoch=history.state.view.epoch)
+    for event in spans.stored(reader, query):
+        if not (event.fault and host in history.state.aside):  # each new agent tells of it again
+            kinds[f"{event.role}/{event.kind}"] += 1
+            sample = sample or event.text
+    if kinds:
+        errors = words.count(kinds.total(), "error")
+        because = f"It logged {errors} in the current epoch, which has had no incident."
+        yield Logged((), dict(kinds), (), because, (), sample)
 
 
 def _explained(

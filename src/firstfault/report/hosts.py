@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Iterator
 
-from firstfault.attribution.verdict import Verdict
+from firstfault.attribution.verdict import Verdict, faulty_hosts
 from firstfault.incident import Incident
 from firstfault.job import hostlist
 from firstfault.pool.lifecycle import HostState
@@ -41,7 +41,9 @@ def activity(state: JobState, live: Live | None) -> dict[str, str]:
     doing.update(dict.fromkeys(live.stalled, "stalled"))
     doing.update(dict.fromkeys(live.unheard_s, "unheard"))
     doing.update({host: "suspected" for suspect in live.suspects for host in suspect.hosts})
-    doing.update({host: "blamed" for incident in state.held() for host in incident.verdict.hosts})
+    for verdict in (incident.verdict for incident in state.held()):
+        doing.update(dict.fromkeys(verdict.hosts, "origin"))
+        doing.update(dict.fromkeys(faulty_hosts(verdict), "blamed"))
     return doing
 
 
@@ -94,6 +96,8 @@ def why(
     asked: int | None = None,
 ) -> Why:
     row = next(rows(history, live, [host]))
+    outside = next((each for each in logged if not each.incidents), None)
+    logged = tuple(each for each in logged if each.incidents)
     mentions: list[Mention] = []
     for brief in reversed(history.briefs):
         number = brief.number
@@ -116,7 +120,7 @@ def why(
     open_ = [each for each in history.state.held() if host in each.verdict.hosts]
     answer = _answer(row, open_, mentions, suspicions, live)
     past = tuple(map(history.rows.peek, history.rows_of.get(host, ())))
-    return Why(row, answer, tuple(mentions), logged, history=past)
+    return Why(row, answer, tuple(mentions), logged, history=past, outside=outside)
 
 
 def _answer(
@@ -131,6 +135,11 @@ def _answer(
         return f"{host} is {ASIDE[row.standing]}: {row.reason or 'no reason was given'}"
     if open_:
         last = open_[-1]
+        if incidents.is_provisional(last):
+            return (
+                f"{host} is named in incident {last.number}, which is provisional: "
+                f"{last.verdict.summary}. {words.may_return(last.verdict)}."
+            )
         return (
             f"{host} is named in incident {last.number}, which is still open: "
             f"{last.verdict.summary}. It keeps its place for now: {last.held}."
@@ -149,6 +158,8 @@ def _answer(
         now = {"spare": "a spare", "retired": "retired"}.get(row.standing, "in service")
         now += " on probation" if row.state is HostState.PROBATION else ""
         return f"{host} was named in incident {words.numbers(named)}. It is {now}{strikes}."
+    if led := [m.incident for m in mentions if m.part == "lead"]:
+        return f"{host} was not blamed, but is a lead in incident {words.numbers(led)}."
     return f"{host} was not blamed in any incident."
 
 
@@ -169,6 +180,7 @@ def _mentions(host: str, incident: Incident, verdict: Verdict, course: Course) -
     ]
     if found:
         return found
+    found = [Mention(number, "lead", each.why) for each in verdict.leads if each.host == host]
     for cleared in verdict.cleared:
         if cleared.host == host:
             suspected_as = cleared.suspected_as.replace("_", " ")

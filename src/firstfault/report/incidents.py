@@ -39,7 +39,15 @@ def row(history: History, incident: Incident, figures: Figures | None = None) ->
         shown=words.claim_line(verdict, course.broken),
         tested=tested,
         diagnosis=diagnoses.line(tested),
+        provisional=is_provisional(incident),
+        leads=verdict.leads,
+        superseded_by=course.superseded_by,
+        supersedes=course.supersedes,
     )
+
+
+def is_provisional(incident: Incident) -> bool:
+    return incident.early and incident.status == "held"
 
 
 def closing_text(incident: Incident) -> str:
@@ -53,7 +61,9 @@ def closing_text(incident: Incident) -> str:
 def _action(incident: Incident, course: Course) -> str:
     if plan := incident.plan:
         later = [swap.came for swap in course.swaps if swap.came and not plan.moves[swap.place]]
-        return words.plan_line(plan) + f"; {hostlist.brief(later)} came later" * bool(later)
+        text = words.plan_line(plan) + f"; {hostlist.brief(later)} came later" * bool(later)
+        again = f"; before it trained, incident {course.superseded_by} restarted it again"
+        return text + again * bool(course.superseded_by)
     if incident.would_plan:
         return f"observe-only; would have opened {words.plan_line(incident.would_plan)}"
     if incident.status == "held":
@@ -94,6 +104,8 @@ def detail(
 ) -> IncidentDetail:
     incident, course = history.state.incidents[number - 1], history.courses[number - 1]
     spent_s = incident.spent_s | (live.spent_s.get(number, {}) if live else {})
+    if "decide" in spent_s:
+        spent_s["decide"] += course.unwatched_s
     sat_out_ns = course.sat_out_wall_ns
     return IncidentDetail(
         incident=row(history, incident, figures),
@@ -105,7 +117,7 @@ def detail(
         completed=completed(incident.verdict, follow_up),
         logged=_logged(incident, course),
         milestones=_milestones(incident, course),
-        replacing=_replacing(history, live, incident),
+        replacing={} if course.superseded_by else _replacing(history, live, incident),
         spent_s={stage: spent_s[stage] for stage in STAGES if stage in spent_s},
         sat_out_s=None if sat_out_ns is None else max(0, incident.wall_ns - sat_out_ns) / 1e9,
         sat_out_because=course.sat_out_because,
@@ -139,12 +151,12 @@ def _milestones(incident: Incident, course: Course) -> tuple[Milestone, ...]:
         reached["plan"] = course.planned_wall_ns
         if not incident.plan or incident.plan.scope == "partial":
             reached["admitted"] = course.admitted_wall_ns
-        reached["recovered"] = incident.recovered_wall_ns
+        reached["recovered"] = None if course.superseded_by else incident.recovered_wall_ns
     # Entries are stamped by different coordinators, so a short gap can come out negative.
     return tuple(
         Milestone(name, None if wall_ns is None else max(0, wall_ns - incident.wall_ns) / 1e9)
         for name, wall_ns in reached.items()
-        if wall_ns is not None or not course.has_ended
+        if wall_ns is not None or not (course.has_ended or course.superseded_by)
     )
 
 

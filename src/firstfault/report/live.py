@@ -16,7 +16,7 @@ class Live(Struct, frozen=True, kw_only=True):
     stalled: tuple[str, ...]  # hosts with a rank that holds still
     unheard_s: dict[str, float]  # hosts whose heartbeats are overdue here
     moving: bool | None  # None if this coordinator has not heard enough to tell
-    quiet_s: float = 0.0  # since one really did, once that is well over a step
+    quiet_s: float = 0.0  # since one really did or a step ended, once that is well over a step
     blocked: Hold | None = None  # why a plan that is due cannot be made
     checkpoint_trouble: str = ""
     ready_spares: tuple[str, ...]

@@ -4,7 +4,7 @@ from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct
 
-from firstfault.attribution.verdict import Claim, Cleared, Outcome, Verdict
+from firstfault.attribution.verdict import Claim, Cleared, HostLead, Outcome, Verdict
 from firstfault.evidence.events import Lane
 from firstfault.job.diagnosis import TestResult
 from firstfault.ledger.status import Quorum
@@ -25,8 +25,8 @@ Standing = Literal[
 # later: its error was stored after the verdict, which therefore says nothing of it.
 Relation = Literal["root", "candidate", "chain", "waits", "unrelated", "later"]
 Stage = Literal["queued", "running", "passed", "failed", "inconclusive"]
-# quiet: no rank moves, as the script declared or usually does. unheard: too little is heard to
-# tell. held: no rank can make progress, and no plan is allowed.
+# quiet: no step or move has come for a while, and no host calls that a stall. unheard: too little
+# is heard to tell. held: no rank can make progress, and no plan is allowed.
 Condition = Literal[
     "waiting",
     "starting",
@@ -95,6 +95,10 @@ class IncidentRow(Struct, frozen=True):
     shown: str = ""  # those three in words
     tested: tuple[Tested, ...] = ()
     diagnosis: str = ""  # the same in words
+    provisional: bool = False  # its hosts may return. The verdict's own flag never clears
+    leads: tuple[HostLead, ...] = ()  # the likeliest first. None of them is blamed
+    superseded_by: int | None = None  # the incident that restarted its replica before that trained
+    supersedes: tuple[int, ...] = ()
 
 
 class Against(Struct, frozen=True):
@@ -134,6 +138,7 @@ class Status(Struct, frozen=True, kw_only=True):
     epoch: int
     view: int
     step: int
+    progress_age_s: float | None = None  # since that step or, with no steps, since a rank moved
     checkpoint_step: int | None  # of the checkpoint that a full restart would load
     ranks: int
     hosts: int
@@ -206,7 +211,9 @@ class IncidentDetail(Struct, frozen=True, kw_only=True):
 
 class Mention(Struct, frozen=True):
     incident: int
-    part: Literal["root", "candidate", "cleared", "victim", "restarted", "replacement", "bystander"]
+    part: Literal[
+        "root", "candidate", "lead", "cleared", "victim", "restarted", "replacement", "bystander"
+    ]
     because: str
     claim: Claim | None = None  # for a root or a candidate
 
@@ -239,6 +246,7 @@ class Why(Struct, frozen=True):
     logged: tuple[Logged, ...] = ()  # in the latest incidents, newest first
     unsearched: int = 0  # older incidents, in which its errors were not looked for
     history: tuple[HistoryRow, ...] = ()  # its latest sit-outs, releases and the like, oldest first
+    outside: Logged | None = None  # in the current epoch, if that has had no incident
 
 
 class Share(Struct, frozen=True):
@@ -253,7 +261,7 @@ class Share(Struct, frozen=True):
 class Offender(Struct, frozen=True):
     host: str
     incidents: tuple[int, ...]
-    lost_s: float  # of those incidents in all, even where they named other hosts too
+    lost_s: float  # of those incidents. The hosts that one names share its cost equally
     replica_steps_dropped: int
     brief: str = ""  # as in `Cost`
 

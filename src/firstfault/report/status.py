@@ -6,6 +6,7 @@ from itertools import islice
 from firstfault.job import hostlist
 from firstfault.job.view import View
 from firstfault.ledger.status import Quorum
+from firstfault.observe.observed import Suspect
 from firstfault.pool.breaker import breaker_limit
 from firstfault.pool.standing import is_fenced
 from firstfault.recovery.replicas import State
@@ -37,11 +38,12 @@ def status(
     condition = _condition(state, live)
     training = len(state.replicas.holders) if condition in UNDER_WAY else 0
     last = state.incidents[-1] if state.incidents else None
+    age_s = _progress_age_s(state, live, now_ns)
     return Status(
         coordinator=quorum.name if quorum else "",
         job=job.name if state.begun else "",
         condition=condition,
-        headline=_headline(state, live, condition, training),
+        headline=_headline(state, live, condition, training, age_s or 0.0),
         attention=(*_attention(state, live, quorum, stores), *_orphans(history.orphans)),
         held=live.blocked.reason if live and live.blocked and condition == "held" else "",
         failure=state.failure,
@@ -50,6 +52,7 @@ def status(
         epoch=view.epoch,
         view=view.number,
         step=live.step if live else 0,
+        progress_age_s=age_s,
         checkpoint_step=state.checkpoint.step if state.checkpoint else None,
         ranks=job.ranks if state.begun else 0,
         hosts=len(job.hosts),
@@ -60,7 +63,7 @@ def status(
         paused=state.paused,
         observe_only=job.policy.observe_only,
         elastic=job.elastic,
-        suspects=live.suspects[:MAX_SUSPECTS] if live else (),
+        suspects=_unnamed(state, live.suspects)[:MAX_SUSPECTS] if live else (),
         stalled_hosts=len(live.stalled) if live else 0,
         unheard=tuple(live.unheard_s) if live else (),
         spares=tuple(state.pool()),
@@ -85,6 +88,18 @@ def unrepaired(quorum: Quorum, stores: Sequence[StoreStatus]) -> list[str]:
     names = {name for store in stores for name in store.unrepaired}
     up = (m for m in quorum.members if m.state != "unreachable")
     return [m.name for m in up if m.name in names or m.state == "catching_up"]
+
+
+def _progress_age_s(state: JobState, live: Live | None, now_ns: int) -> float | None:
+    if not (live and live.pace and state.running) or live.pace.lineage != state.view.lineage:
+        return None
+    return round(max(0, now_ns - live.jumped_ns - live.pace.at_ns) / 1e9, 1)
+
+
+def _unnamed(state: JobState, suspects: Sequence[Suspect]) -> tuple[Suspect, ...]:
+    """A host that has its verdict is no mere suspect."""
+    named = {host for incident in state.held() for host in incident.verdict.hosts}
+    return tuple(each for each in suspects if not named.issuperset(each.hosts))
 
 
 def _condition(state: JobState, live: Live | None) -> Condition:
@@ -137,7 +152,9 @@ def _unheard_s(state: JobState, live: Live) -> float:
     return min(silences_s, default=0.0)
 
 
-def _headline(state: JobState, live: Live | None, condition: Condition, training: int) -> str:
+def _headline(
+    state: JobState, live: Live | None, condition: Condition, training: int, age_s: float
+) -> str:
     job, view = state.job, state.view
     match condition:
         case "waiting":
@@ -146,8 +163,9 @@ def _headline(state: JobState, live: Live | None, condition: Condition, training
             why = f": {state.failure}" if state.failure else "."
             return f"The job has ended ({state.ended}){why}"
         case "quiet":
-            quiet = words.seconds(live.quiet_s if live else 0.0)
-            return f"No rank has moved for {quiet}, in a pause that is declared or usual."
+            quiet = words.seconds(max(age_s, live.quiet_s if live else 0.0))
+            nothing = "No step has finished" if live and live.step else "No rank has moved"
+            return f"{nothing} for {quiet}, which may be a pause in the script."
         case "unheard":
             if not live or _unheard_s(state, live):
                 return "No training host of the job is heard."
@@ -317,7 +335,11 @@ def _numbers(live: Live) -> Iterator[str]:
 def _notes(
     state: JobState, live: Live | None, quorum: Quorum | None, stores: Sequence[StoreStatus]
 ) -> list[str]:
-    found = []
+    found = [
+        f"Incident {each.number} is provisional: {words.may_return(each.verdict)}."
+        for each in state.held()
+        if incidents.is_provisional(each)
+    ]
     if live and live.moving and (lost := _long_unheard(state, live)):
         found.append(
             f"The agent on {hostlist.brief(lost)} is not heard. If its host is up, start it again."

@@ -5,13 +5,14 @@ from __future__ import annotations
 from collections.abc import Collection, Iterable, Sequence
 from typing import TYPE_CHECKING
 
-from firstfault.attribution.verdict import Verdict, faulty_hosts
+from firstfault.attribution.verdict import HostLead, Verdict, faulty_hosts
 from firstfault.job import hostlist
 
 if TYPE_CHECKING:  # `classify` and `analyze` use this file, and need none of the coordinator
     from firstfault.records import Closing, Escalation, FollowUp, Plan
     from firstfault.report.models import Cost
 
+MAX_LEADS = 5  # that are given with their reasons
 ROUGH_SHARE = 0.1  # a margin is shown if it is more than this share of its figure
 _ESCALATIONS: dict[Escalation, str] = {
     "closure_is_whole_job": "no part of the job can restart alone",
@@ -98,6 +99,19 @@ def claim_line(verdict: Verdict, broken: Iterable[str] = ()) -> str:
         proof = f"and {_are(since)} now shown to be" if since else "which shows no host to be"
         parts.append(f"origin: the trouble began {began}, {proof} broken")
     return "; ".join(parts)
+
+
+def may_return(verdict: Verdict) -> str:
+    """Of a verdict that came early."""
+    named = hostlist.brief(verdict.switches or verdict.hosts)
+    return f"{named} may return, so nobody is paged and nothing restarts until the stall limit"
+
+
+def lead_lines(leads: Sequence[HostLead], most: int = MAX_LEADS) -> list[str]:
+    lines = [f"Lead: {each.host} (not blamed): {each.why}" for each in leads[:most]]
+    if rest := leads[most:]:
+        lines.append(f"Less likely leads: {hostlist.brief(each.host for each in rest)}")
+    return lines
 
 
 def _are(hosts: Collection[str]) -> str:

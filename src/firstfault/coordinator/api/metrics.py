@@ -40,6 +40,7 @@ def _gauges(reports: Reports) -> Iterator[Metric]:
     status, quorum, state = reports.status(), reports.quorum, reports.history.state
     members, stores = quorum.members if quorum else (), reports.stores
     broken = sum(is_broken(state, host) for host in state.standings.reasons)
+    held = len(state.held()) - len(state.early())
     for name, about, value in (
         ("quorum", "1 while this coordinator is in a quorum.", bool(quorum and quorum.has_quorum)),
         ("coordinators", "Configured coordinators.", len(members)),
@@ -49,7 +50,7 @@ def _gauges(reports: Reports) -> Iterator[Metric]:
         ("step", "The highest step that a host has reported.", status.step),
         ("attention", "Matters that need an operator now.", len(status.attention)),
         ("paused", "1 while plans are paused.", status.paused),
-        ("incidents_held", "Verdicts whose plan waits.", len(state.held())),
+        ("incidents_held", "Verdicts whose plan waits, but for provisional ones.", held),
         ("stores_failing", "Stores here that cannot write.", sum(bool(s.trouble) for s in stores)),
         ("store_bytes", "Evidence on this disk.", sum(s.size_bytes for s in stores)),
         ("events_missing", "Held by peers and not yet here; 1 if unknown.", reports.missing),

@@ -15,7 +15,8 @@ const COLOURS = {
   training: "ok",
   stalled: "wait",
   waiting: "wait",
-  suspected: "bad",
+  suspected: "root-only",
+  origin: "root-only",
   blamed: "bad",
   down: "bad",
   unheard: "silent",
@@ -150,7 +151,7 @@ export class Grid {
     if (width > 20) return;
     pen.strokeStyle = colour;
     pen.lineWidth = 2;
-    const cells = ["suspected", "blamed"].flatMap((doing) => groups.get(doing) ?? []);
+    const cells = ["suspected", "origin", "blamed"].flatMap((doing) => groups.get(doing) ?? []);
     for (const { x, y } of cells.slice(0, 64)) pen.strokeRect(x - 5, y - 5, width + 9, height + 9);
   }
 

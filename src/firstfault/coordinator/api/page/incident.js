@@ -3,6 +3,7 @@
 import { count, el, hostLink, hostLinks, incidentLink, more, number, pill, prose, seconds, svg, time } from "./dom.js";
 
 const MAX_FINDINGS = 6;
+const MAX_LEADS = 5;
 const MAX_STORM_KINDS = 6;
 const MAX_SWAPS = 4;
 const ROW_HEIGHT = 22;
@@ -25,18 +26,33 @@ const STAGES = {
 // What is shown by now, which a failed diagnosis can make more than the verdict claimed.
 export const claimPill = ({ claim, broken }) => claim && pill(broken.length ? "fault" : claim);
 
+export const statusPill = ({ provisional, status }) => pill(provisional ? "provisional" : status);
+
+function leadsView(leads) {
+  const lead = ({ host, why }) => el("p", { class: "verdict lead" }, "Lead, not blamed: ", hostLink(host), ` ${why}`);
+  return [leads.slice(0, MAX_LEADS).map(lead),
+    leads.length > MAX_LEADS && more(leads.slice(MAX_LEADS).map(lead), leads.length - MAX_LEADS)];
+}
+
 export function incidentView(detail, ordering) {
   const { incident, completed: verdict } = detail;
   const hidden = verdict.findings.length - MAX_FINDINGS;
   return [
-    el("h2", {}, `Incident ${incident.number}`, pill(incident.outcome), claimPill(incident), pill(incident.status),
+    el("h2", {}, `Incident ${incident.number}`, pill(incident.outcome), claimPill(incident), statusPill(incident),
       incident.closed && pill(incident.cleared_by ? "cleared" : incident.closed),
       el("span", { class: "dim" }, time(incident.wall_ns))),
     el("p", { class: "verdict" }, verdict.summary),
+    leadsView(incident.leads),
+    incident.provisional && el("p", { id: "provisional" }, el("b", {}, "Provisional: "), hostLinks(incident.hosts),
+      "may return, so nobody is paged and nothing restarts until the stall limit."),
     incident.shown && el("p", { id: "claim" }, el("b", {}, "What is shown: "), `${incident.shown}.`),
     incident.diagnosis && el("p", { id: "diagnosis" }, el("b", {}, "Diagnosis: "), `${incident.diagnosis}. `,
       [...new Set(incident.tested.map(({ stage }) => stage))].map((stage) => pill(stage))),
     verdict.refines && el("p", {}, "It refines ", incidentLink(verdict.refines, {}, `incident ${verdict.refines}`), "."),
+    incident.supersedes.map((one) =>
+      el("p", {}, "It came before the replacement of ", incidentLink(one, {}, `incident ${one}`), " had trained.")),
+    incident.superseded_by && el("p", {}, "Its replacement had not trained when ",
+      incidentLink(incident.superseded_by, {}, `incident ${incident.superseded_by}`), " restarted it again."),
     incident.closing && el("p", {}, `Closed as ${incident.closing}.`),
     detail.advice.map((text) => el("p", {}, el("b", {}, "To do: "), prose(text))),
     el("h3", {}, "Why we believe it"),

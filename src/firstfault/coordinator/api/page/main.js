@@ -2,10 +2,10 @@
 // actions are for the command line, which asks before it does harm.
 
 import {
-  address, byId, count, el, hostLink, hostLinks, incidentLink, number, pill, prose, route, show, time,
+  address, byId, count, el, hostLink, hostLinks, incidentLink, number, pill, prose, route, seconds, show, time,
 } from "./dom.js";
 import { Grid } from "./grid.js";
-import { claimPill, incidentView } from "./incident.js";
+import { claimPill, incidentView, statusPill } from "./incident.js";
 import { reportView } from "./report.js";
 
 const POLL_MS = 1000;
@@ -19,6 +19,7 @@ const rows = { incidents: 30, history: 14 };
 let confirmedAt = performance.now();
 let chosenBefore = new URLSearchParams();
 let opener = null; // what had the keyboard's focus when a host's card was opened
+let answered = null; // when this coordinator last did, and with what quorum
 let searching = false;
 let timer;
 let round = 0;
@@ -96,7 +97,7 @@ async function load(chosen) {
       : el("p", { class: "dim" }, asked === null ? "There has been no incident." : `There is no incident ${asked}.`),
     // A browser would read a name of dots or slashes as a step in the path.
     host && (/^\.*$|\//.test(host) ? noHostView(`no job has had the host ${host}`)
-      : section(`hosts/${encodeURIComponent(host)}${asked && shown ? `?incident=${shown}` : ""}`, whyView, noHostView)),
+      : section(`hosts/${encodeURIComponent(host)}${asked && shown && shown <= status.incidents ? `?incident=${shown}` : ""}`, whyView, noHostView)),
   ]);
   return { status, cells, incidents, history, report, hours, layout, shown, incident, why, chosen };
 }
@@ -104,14 +105,23 @@ async function load(chosen) {
 // Says why the page is old, on the page and in its tab. An empty reason says that it is current.
 function markOld(reason, title) {
   byId("offline").hidden = !reason;
-  byId("offline").textContent = reason && `${reason} Each coordinator serves the same page.`;
+  show(byId("offline"), reason && `${reason} Each coordinator serves the same page.`,
+    reason && answered && otherPages(answered.quorum));
   document.body.classList.toggle("old", Boolean(reason));
   document.title = `${reason ? "OLD" : title} - firstfault`;
 }
 
+const otherPages = ({ members, name }) =>
+  members.filter((member) => member.name !== name && member.location).flatMap(({ name: other, location: at }) => {
+    const where = `${at.host.includes(":") ? `[${at.host}]` : at.host}:${at.api_port}`;
+    return [" ", el("a", { href: `${location.protocol}//${where}/${location.hash}` }, `${other} at ${where}`)];
+  });
+
 function fail(error) {
   const locked = error.status === 401;
-  markOld(`This coordinator does not answer (${error.message}), so what follows is old.`);
+  const age = answered ? `${seconds((performance.now() - answered.at) / 1000)} ` : "";
+  markOld(`This coordinator does not answer (${error.message}), so what follows is ${age}old.`);
+  document.body.classList.add("unanswered");
   show(byId("quorum"), pill("no answer", "unreachable"));
   byId("login").hidden = !locked;
   if (!locked) return;
@@ -123,6 +133,8 @@ function fail(error) {
 
 function render({ status, cells, incidents, history, report, hours, layout, shown, incident, why, chosen }) {
   const focused = document.activeElement;
+  answered = { at: performance.now(), quorum: status.quorum };
+  document.body.classList.remove("unanswered");
   const unconfirmed = !status.quorum.has_quorum || performance.now() - confirmedAt > UNCONFIRMED_MS;
   markOld(unconfirmed ? "No majority confirms this coordinator's view, so it may lack incidents and plans." : "",
     status.attention.length ? "ACT NOW" : status.condition);
@@ -141,6 +153,8 @@ function render({ status, cells, incidents, history, report, hours, layout, show
   show(byId("pool"), poolView(status));
   show(byId("history"), historyView(history));
   grid.update(layout, cells, status);
+  // "Show older" goes away at the end of its list.
+  if (focused.dataset?.more && !focused.isConnected) byId(focused.dataset.more).focus({ preventScroll: true });
   reveal(chosen, focused);
 }
 
@@ -159,9 +173,10 @@ function reveal(chosen, focused) {
   if (top < 0 || top > innerHeight * 0.6) card.scrollIntoView();
 }
 
-const jobLine = ({ job, ranks, hosts, step, epoch }) =>
+const jobLine = ({ job, ranks, hosts, step, epoch, progress_age_s: age }) =>
   `${job} · ${count(ranks, "rank")} on ${count(hosts, "host")} · ` +
-  `${step ? `step ${number(step)} · ` : ""}epoch ${epoch}`;
+  `${step ? `step ${number(step)} · ` : ""}epoch ${epoch}` +
+  (age === null ? "" : ` · last ${step ? "step" : "move"} ${seconds(age)} ago`);
 
 const quorumView = ({ has_quorum: ok, members, name }) => [
   el("span", { class: "dim" }, ok ? "quorum" : "NO QUORUM"),
@@ -182,14 +197,14 @@ const closeLink = () => el("a", { class: "close", href: address("host", "") }, "
 
 const noHostView = (text) => [el("h2", {}, "No such host", closeLink()), el("p", {}, text)];
 
-const whyView = ({ host, answer, mentions, logged, unsearched, history }) => [
+const whyView = ({ host, answer, mentions, logged, outside, unsearched, history }) => [
   el("h2", {}, host.host, pill(host.standing), host.state === "probation" && pill(host.state), el("span", { class: "dim" }, host.doing),
     closeLink()),
   el("p", {}, el("b", {}, answer)),
   host.against.map(({ kind, text, wall_ns: at }) =>
     el("p", {}, `Against it since ${time(at)}, ${kind.replace("_", " ")}: ${text}`)),
   host.diagnosis && diagnosisView(host.diagnosis),
-  logged.map(({ incidents, because, path, sample }) => [
+  [outside ?? [], logged].flat().map(({ incidents, because, path, sample }) => [
     el("p", {}, incidents.map((one) => [incidentLink(one, {}, `Incident ${one}`), " "]), because),
     path.map((link) => el("p", { class: "dim" }, link)),
     el("p", { class: "log" }, sample),
@@ -215,7 +230,8 @@ function incidentsView(incidents, shown) {
   const row = (one) =>
     incidentLink(one.number, { class: `row ${one.number === shown ? "chosen" : ""}`, "data-key": one.number },
       el("b", {}, `${one.number}. ${one.hosts.slice(0, 2).join(", ") || one.outcome}`),
-      one.hosts.length > 2 && ` +${one.hosts.length - 2}`, claimPill(one), pill(one.status),
+      !one.hosts.length && one.leads.length > 0 && ` (lead: ${one.leads[0].host})`,
+      one.hosts.length > 2 && ` +${one.hosts.length - 2}`, claimPill(one), statusPill(one),
       one.closed && pill(one.cleared_by ? "cleared" : one.closed),
       el("small", {}, time(one.wall_ns), one.cost.brief && ` · ${one.cost.brief} lost${one.cost.settled ? "" : " so far"}`));
   return [
@@ -263,6 +279,9 @@ addEventListener("click", ({ target }) => {
   if (!target.dataset?.more) return;
   rows[target.dataset.more] += MORE_ROWS;
   refresh();
+});
+addEventListener("keydown", ({ key }) => {
+  if (key === "Escape" && route().has("host")) location.hash = address("host", "");
 });
 addEventListener("hashchange", refresh);
 refresh();

@@ -63,7 +63,7 @@ function timeline({ steps: timed, disturbances, to_ns: to }) {
       svg("svg", { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, preserveAspectRatio: "none", role: "img",
         "aria-label": "How long each of the latest steps took" }, steps.map(bar)),
       disturbances.filter((one) => one.wall_ns >= from).map(mark)),
-    el("small", {}, `Steps since ${time(from)}; the longest took ${seconds(longest)}. ` +
-      "A red line is an incident, and a yellow one a sit-out or plan with no verdict."),
+    el("small", {}, `The latest ${count(steps.length, "step")}, since ${time(from)}; the longest took ${seconds(longest)}. ` +
+      "A red line is an incident, and a yellow one a stall, slow host, sit-out or plan with no verdict."),
   ];
 }
