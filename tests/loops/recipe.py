@@ -80,7 +80,7 @@ class Recipe(Struct, frozen=True, kw_only=True, omit_defaults=True):
     )
     workers: int = 0  # of the loader under an "own stream"
     order: str = ""  # one of `ORDERS`, in place of that loader's DistributedSampler
-    totals: str = ""  # "added" up in a variable, or "counted" from `job.step`
+    totals: str = ""  # "counted" from `job.step`
     prints_mean: bool = False  # of each epoch's losses
     reads_in_block: bool = True  # or just before it, if it is not own state that it reads
     wraps_steps: bool = False  # in a generator, as a progress bar does
@@ -255,7 +255,7 @@ def draw_with_orders(seed):
     return replace(
         recipe, data="own stream", order=rng.choice(ORDERS), faults=faults, skips_by="phases",
         epochs=max(recipe.epochs, 2), schedule=rng.choice(schedules),
-        totals=rng.choice(("", "counted", "" if is_rerun else "added")),
+        totals=rng.choice(("", "counted", "counted")),
         prints_mean=not is_rerun and rng.random() < 0.5,
     )  # fmt: skip
 

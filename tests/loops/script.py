@@ -52,7 +52,7 @@ class Loop:
         self.sampler = job.sampler(DATASET_ROWS, ROWS) if recipe.data == "sampler" else None
         self.journal = Journal(folder, job.replica, self.shard)
         self.members, self.number, self.is_looking = range(self.replicas), -1, False
-        self.has_left, self.total = False, 0
+        self.has_left = False
         self.opened = firstfault.torch.Counts(epoch=None)
         own = [self.source, *[self.opened] * recipe.opens_files] if self.source is not None else []
         job.track(*self.parts.tracked(), own=own)
@@ -87,8 +87,7 @@ class Loop:
         train = self.call_until if recipe.plain_calls else self.train_until
         self.end_of_epoch, self.committed = end, 0
         length = end - recipe.epoch_end(epoch - 1)
-        self.total += length
-        total = {"": end, "added": self.total, "counted": job.step + length}[recipe.totals]
+        total = {"": end, "counted": job.step + length}[recipe.totals]
         if not train(total) or parts.is_done(job.step):
             return False
         if recipe.prints_mean:

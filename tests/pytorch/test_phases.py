@@ -18,27 +18,79 @@ GUARDED = """
         counts.whole += CHANGE
     job.write("export", lambda file: file.write(b"%d" % counts.whole))
 """
+# A test of the state, unlike one of `job.step`, can leave out the loop that the checkpoint ends.
+BY_STATE = GUARDED.replace("job.step >= 2", "model.bias.item() < 0").replace(
+    "    job.track", "    torch.nn.init.zeros_(model.bias)\n    job.track"
+)
 
 
 @pytest.mark.job
-def test_a_restart_that_leaves_an_ended_phase_at_its_top_loses_no_line(job, tmp_path):
-    done = job(GUARDED.replace("LEAVE", "continue").replace("CHANGE", "1"), "dies", hosts=1)
+@pytest.mark.parametrize("text", [GUARDED, BY_STATE], ids=["step", "state"])
+def test_a_restart_that_leaves_an_ended_phase_at_its_top_loses_no_line(job, tmp_path, text):
+    done = job(text.replace("LEAVE", "continue").replace("CHANGE", "1"), "dies", hosts=1)
     assert (done.status, (tmp_path / "export").read_text()) == (0, "1")
 
 
 @pytest.mark.job
 @pytest.mark.parametrize("change", [0, 1])
 def test_a_rerun_that_does_so_is_refused_if_those_lines_changed_the_state(job, tmp_path, change):
-    text = GUARDED.replace("LEAVE", "break").replace("CHANGE", str(change))
+    text = BY_STATE.replace("LEAVE", "break").replace("CHANGE", str(change))
     assert [job(text, hosts=1).status for _ in range(2)] == [0, change]
     assert (tmp_path / "export").read_text() == str(change)
 
 
 @pytest.mark.job
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no run has shown what they change")
-def test_so_is_one_whose_earlier_run_died_in_those_lines(job, tmp_path):
-    text = GUARDED.replace("LEAVE", "break").replace("CHANGE", "1")
-    assert [job(text, "dies", hosts=1, flags=["--max-restarts=0"]).status for _ in "12"] == [1, 1]
+@pytest.mark.parametrize(("text", "status"), [(GUARDED, 0), (BY_STATE, 1)], ids=["step", "state"])
+def test_a_rerun_runs_the_lines_in_which_the_earlier_run_died_or_is_refused(
+    job, tmp_path, text, status
+):
+    text = text.replace("LEAVE", "break").replace("CHANGE", "1")
+    runs = [job(text, "dies", hosts=1, flags=["--max-restarts=0"]) for _ in range(2)]
+    assert [done.status for done in runs] == [1, status]
+    assert ("even if no step is left" in runs[1].output) == bool(status)
+    assert [each.read_text() for each in tmp_path.glob("export")] == ["1"] * (not status)
+
+
+@pytest.mark.job
+@pytest.mark.parametrize("how", ["restart", "rerun", "replacement"])
+def test_a_phase_opens_at_the_step_and_batch_at_which_it_first_did(job, tmp_path, how):
+    text = """
+        job.track(model, optimizer)
+        for name in job.phases(["a", "b" * 11, "ccc"]):
+            note(opens=[name[0], job.step, job.batches // job.replicas], at=job.resumed_step)
+            exported = {"step": job.step}
+            for step in job.steps(job.step + len(name)):
+                with step:
+                    is_due = (step.number, job.replica) == (4, job.replicas - 1)
+                    if is_due and not os.path.exists(f"died-{job.replica}"):
+                        await_checkpoint(2), die_once()
+                    train(step)
+            job.write(name, lambda file: torch.save(exported | {"end": job.step}, file))
+    """
+    hosts, flags = 1 + (how == "replacement"), ["--max-restarts=0"] * (how == "rerun")
+    done = job(text, hosts=hosts, flags=flags)
+    done = job(text, hosts=hosts) if how == "rerun" else done
+    second = [note for note in done.notes if note.get("opens", "a")[0] == "b"]
+    assert done.status == 0 and second[-1]["at"] > 1
+    assert [note["opens"] for note in second] == [["b", 1, 1]] * len(second)
+    assert torch.load(tmp_path / ("b" * 11)) == {"step": 1, "end": 12}
+    assert torch.load(tmp_path / "ccc") == {"step": 12, "end": 15}
+
+
+@pytest.mark.job
+def test_a_test_of_the_step_keeps_a_rerun_out_of_a_loop_that_the_script_had_stopped(job):
+    text = """
+        job.track(model, optimizer)
+        for end in job.phases(range(2, int(sys.argv[1]), 2)):
+            if job.step >= end:
+                continue
+            for step in job.steps(9):
+                with step:
+                    step.number + 1 == end and job.stop()
+                    train(step, end=end)
+    """
+    job(text, 3, hosts=1)
+    assert [(n["step"], n["end"]) for n in job(text, 5, hosts=1).notes] == [(2, 4), (3, 4)]
 
 
 @pytest.mark.job
@@ -83,8 +135,16 @@ def test_the_phase_after_one_that_added_a_group_and_is_left_out_keeps_its_openin
 
 
 @pytest.mark.job
+def test_the_lines_after_an_ended_loop_that_had_added_a_group_run_once(job):
+    text = ADDS_A_GROUP.replace("BEFORE", "1").replace("AFTER", "2")
+    job(text, 3, hosts=1)
+    assert job(text, 4, hosts=1).notes[0]["rates"] == [0.25, 1.0]
+
+
+@pytest.mark.job
 def test_lines_after_it_that_ran_before_the_checkpoint_fitted_are_not_undone_in_silence(job):
     text = ADDS_A_GROUP.replace("BEFORE", "1").replace("AFTER", "2")
+    text = text.replace("job.step <", "job.resumed_step <")
     job(text, 3, hosts=1)
     done = job(text, 4, hosts=1)
     assert (done.status, done.notes) == (1, []) and "even if no step is left" in done.output
@@ -98,7 +158,6 @@ def test_a_restart_that_is_given_no_phase_loses_no_line(job, tmp_path):
 
 
 @pytest.mark.job
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a misfit is loaded again")
 def test_on_load_is_called_alike_in_stages_of_which_one_has_added_a_group(job):
     text = ADDS_A_GROUP.replace("BEFORE", "1").replace("AFTER", "1")
     text = text.replace("total == 1", "total == job.stage")
@@ -108,11 +167,8 @@ def test_on_load_is_called_alike_in_stages_of_which_one_has_added_a_group(job):
     assert loads.count(0) == loads.count(1)
 
 
-ANEW = pytest.param(True, 1, marks=pytest.mark.xfail(strict=True, reason="both are built there"))
-
-
 @pytest.mark.job
-@pytest.mark.parametrize(("each_phase", "count"), [ANEW, (False, 3)])
+@pytest.mark.parametrize(("each_phase", "count"), [(True, 1), (False, 3)])
 def test_only_a_scheduler_that_outlasts_a_left_out_phase_gets_its_count(job, each_phase, count):
     text = f"""
         class Ramp:

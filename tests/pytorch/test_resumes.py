@@ -133,40 +133,50 @@ def test_so_is_one_whose_own_source_may_be_divided_by_their_number(job, holder, 
     assert (done.status, "places of 1 replicas" in done.output) == (status, bool(status))
 
 
-ADDED_UP = """
-    job.track(model, optimizer)
-    total = 0
+TOTALS = """
+    job.track(model, optimizer, counts)
+    total, lengths = 0, []
     for name in job.phases(["a", "bbbbbb", "c" * 9]):
-        total += len(name)
-        for step in job.steps(total):
+        lengths.append(len(name))
+        if sys.argv[1] == "carried":
+            total += len(name)
+        counts.whole += len(name)
+        ends = {"carried": total, "hidden": sum(lengths), "tracked": counts.whole}
+        for step in job.steps(ends.get(sys.argv[1], job.step + len(name))):
             with step:
                 if (step.number, job.replica) == (3, job.replicas - 1):
                     await_checkpoint(2), die_once()
                 train(step)
     note(ended=True)
 """
-ADDED_UNSEEN = ADDED_UP.replace("total += len(name)", "total = sum([total, len(name)])")
+
+
+def ends(done):
+    return done.status, [note["step"] for note in done.notes if "ended" in note]
+
+
+def test_a_carried_total_is_refused_with_no_fault_and_the_mended_script_goes_on(job):
+    done = job(TOTALS, "carried", hosts=1)
+    assert (done.status, len(done.notes), done.told("Plan")) == (1, 1, [])
+    assert "job.steps(job.step + length)" in done.output
+    done = job(TOTALS, "counted", hosts=1)
+    assert (ends(done), done.notes[0]["step"]) == ((0, [16]), 1) and done.told("Plan")
 
 
 def test_a_replacement_takes_its_twins_total_where_its_own_was_added_up(job):
-    done = job(ADDED_UNSEEN)
-    assert (done.status, len(done.told("Plan"))) == (0, 1)
-    assert [note["step"] for note in done.notes if "ended" in note] == [16, 16]
+    done = job(TOTALS, "hidden")
+    assert (ends(done), len(done.told("Plan"))) == ((0, [16, 16]), 1)
 
 
-def test_with_no_twin_a_total_that_nothing_explains_is_refused_before_its_first_update(job):
-    done = job(ADDED_UNSEEN, hosts=1)
+def test_with_no_twin_it_is_refused_before_its_first_update_and_the_mended_script_goes_on(job):
+    done = job(TOTALS, "hidden", hosts=1)
     assert (done.status, done.notes[-1]["step"]) == (1, 6)
     assert "skipped phases add to" in done.output
+    assert ends(job(TOTALS, "counted", hosts=1)) == (0, [16])
 
 
-@pytest.mark.xfail(strict=True, reason="a plain total makes the same calls")
-def test_with_no_twin_such_a_total_is_trained_to(job):
-    assert job(ADDED_UNSEEN, hosts=1).notes[-1]["step"] == 16
-
-
-def test_a_total_whose_variable_is_only_added_to_is_trained_to(job):
-    assert job(ADDED_UP, hosts=1).notes[-1]["step"] == 16
+def test_a_total_that_is_tracked_is_trained_to(job):
+    assert ends(job(TOTALS, "tracked", hosts=1)) == (0, [16])
 
 
 def test_a_lead_that_has_sat_out_does_not_lead(job):
@@ -277,7 +287,6 @@ def test_a_phase_that_opens_again_does_not_unfreeze_one_more_layer(job):
     assert job(script, 2, hosts=1).notes[0]["flags"] == [False, True, True]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the checkpoint's form")
 def test_a_phase_that_opens_by_making_a_pruning_final_can_be_resumed(job):
     script = """
         from torch.nn.utils import prune

@@ -1,4 +1,4 @@
-"""clients-t16. Totals by `total += 20`; each epoch exports {"step": job.step, "model": ...}. One full restart (not in the control). Word: `one` (one replica is killed)."""
+"""clients-t16. Totals by `job.step + 20`; each epoch exports {"step": job.step, "model": ...}. One full restart (not in the control). Word: `one` (one replica is killed)."""
 
 import torch
 from phased import run
@@ -6,10 +6,8 @@ from trial import FOLDER, conclude
 
 rc = run("""
 opt = torch.optim.SGD(model.parameters(), .02); sampler = job.sampler(400, 4); job.track(model, opt)
-total = 0
 for epoch in job.phases(range(3)):
-    total += 20
-    for step in job.steps(total):
+    for step in job.steps(job.step + 20):
         with step: loss(sampler[step.batch]).backward()
         pace(step)
         if step.committed and job.step == 23: kill(0) if WORDS else kill(0, 1)

@@ -1,209 +1,144 @@
-"""The total that a new process's loop is to have, where its script works out another.
+"""Totals that a script carries from phase to phase, as by `total += 20`.
 
-A script that adds up its totals, as by `total += 20`, falls short by those of the phases that it
-has skipped. A later total may be added up too, or be a plain one. The first is certain if both
-come from a variable that is only ever added to. Otherwise it is taken for whichever the script is
-seen to name: the total, the steps left to it, or what it adds. Failing that, only a twin can tell.
-
-A rerun must tell `job.steps(job.step + 20)` from a script that asks for more steps on purpose.
-Both give a higher total than the checkpoint holds. Only the first adds its loop's old length to
-`job.step`, so that is what a rerun's `job.step` looks out for, on the way to the job's loop. What
-is added to a copy cannot be seen, so a total that fits both readings is then refused.
+A new process skips the phases that have ended, so its variable falls short, and nothing shows by
+how much a later total does. None is ever worked out here. Such a script is refused at its second
+loop, with no fault. One that hides the variable shows it in a new process, which asks for another
+total than the job's. That process takes each later total from a twin, or is refused if none has it.
 """
 
-import math
-from collections import deque
-from collections.abc import Callable, Iterator, Mapping, Sized
-from contextlib import suppress
-from itertools import islice
-from numbers import Real
-from operator import index
-from types import CodeType, FrameType
-from typing import Any
+import inspect
+import sys
+import traceback
+from argparse import Namespace
+from collections.abc import Iterator, Sequence
+from types import FrameType, ModuleType, SimpleNamespace
 
-from firstfault.torch.loop import callers
+import numpy
+
+from firstfault.torch import skeleton
 from firstfault.torch.loop.course import Course
 from firstfault.torch.refusal import RefusalError
 
-MAX_LIMITS = MAX_PARTS = 64
+MAX_DEPTH = 2  # as in `self.progress["total"]`
+MAX_PARTS = 1024  # of an object that is looked into
+_NUMBERS = int, float, numpy.int64
+_REMEDY = "write job.steps(job.step + length), or make each total part of its phase's item"
 
-
-def _copying(plain: Callable[..., Any]) -> Any:
-    def method(step: "ResumedStep", *others: Any) -> Any:
-        step.is_copied = True
-        return plain(step, *others)
-
-    return method
-
-
-class Counted(int):
-    """A sum with a `ResumedStep`, which an equal number from elsewhere is not."""
-
-    of: "ResumedStep"
-
-    def __add__(self, other: Any) -> Any:
-        self.of.is_copied = True
-        return index(self) + other
-
-    def __gt__(self, other: Any) -> Any:
-        """As `min` asks, of whichever side this is on."""
-        self.of.compared.append((index(self), other))
-        return index(self) > other
-
-    def __lt__(self, other: Any) -> Any:
-        self.of.compared.append((index(self), other))
-        return index(self) < other
-
-    def __sub__(self, other: Any) -> Any:
-        return self + -other
-
-    def __reduce__(self) -> tuple[type, tuple[int]]:
-        return int, (index(self),)
-
-
-class ResumedStep(int):
-    """An `int` that notes what is added to it."""
-
-    def __init__(self, _: int) -> None:
-        self._remaining: list[float] = []  # as in `total - job.step`, which may be added back
-        self.compared: deque[tuple[int, object]] = deque(maxlen=MAX_LIMITS)  # sums, with limits
-        self.is_copied = False
-
-    __int__, __float__ = _copying(int.__int__), _copying(int.__float__)
-    __sub__, __mul__, __rmul__ = _copying(int.__sub__), _copying(int.__mul__), _copying(int.__mul__)
-    __round__ = _copying(int.__round__)
-    __reduce__ = _copying(lambda step: (int, (index(step),)))
-
-    def __add__(self, other: Any) -> Any:
-        if not isinstance(total := index(self) + other, Real) or total % 1:
-            return total
-        (counted := Counted(math.floor(total))).of = self
-        return counted
-
-    __radd__ = __add__
-
-    def __rsub__(self, other: Any) -> Any:
-        if isinstance(other, int | float):
-            self._remaining.append(other - index(self))
-        return other - index(self)
-
-    def has_counted(self, length: int, total: int) -> bool:
-        """Whether `total` is so many steps from here, or a limit that cuts those short."""
-        step = index(self)
-        if length in self._remaining:
-            return False
-        if isinstance(total, Counted):
-            return total == step + length
-        limits = (limit for asked, limit in self.compared if asked == step + length >= total)
-        if any(isinstance(each, Real) and each == total for each in limits):
-            return True
-        if self.is_copied and total == step + length:
-            raise RefusalError(
-                f"this rerun resumes a loop of {length} steps at step {step}, and asks for "
-                f"{total}, which may have been counted anew from a copy of job.step. To finish "
-                f"the loop, write job.steps(job.step + {length}); to train to step {total}, write "
-                f"job.steps(job.step + ({total} - job.step))"
-            )
-        return False
+Variables = dict[tuple[str, str], object]  # by scope and name
 
 
 class Totals:
     def __init__(self) -> None:
-        self._skipped = 0
-        self._asked = self._added = 0  # the latest total that was added up, and its last part
-        self._unexplained: tuple[int, int] | None = None  # the script's total, and the job's
-        self._constants: tuple[object, ...] = ()
-        self._sum: tuple[CodeType, object] | None = None  # the latest caller, and its running total
-        self._adder: CodeType | None = None  # the caller whose running total was not the job's
-        self._sum_at_first: object = None  # that running total, before the first phase
-        self._wrong_sum = ""  # why what this process adds to it is not what the job had added
-        self.doubt = ""  # about the latest total
+        self._first: Variables = {}  # as `phases` began
+        self._holders: Variables = {}  # those of them that held the latest loop's total
+        self._item: object = None
+        self._counts: list[object] = []  # that are tracked, as the phase opened
+        self.doubt = ""  # about the totals of all later loops
 
-    @property
-    def are_inferred(self) -> bool:
-        return bool(self._skipped or self._unexplained)
+    def note_variables(self, tracked: Sequence[object]) -> None:
+        self._first = _variables(tracked)
 
-    def note_caller(self, frame: FrameType) -> None:
-        self._constants = frame.f_code.co_consts
-        self._sum = frame.f_code, callers.running_total(frame)
+    def note_opening(self, item: object, tracked: Sequence[object]) -> None:
+        self._item, self._counts = item, _counts(tracked)
 
-    def note_phases(self, frame: FrameType) -> None:
-        self._sum_at_first = callers.running_total(frame)
+    def check_not_carried(self, total: int, tracked: Sequence[object]) -> None:
+        """At the entry of each phase's loop."""
+        before, now = self._holders, _variables(tracked) if self._first else {}
+        self._holders = {key: total for key in self._first if now.get(key) == total}
+        for key in () if self._is_in_item(total) else self._holders:
+            if before.get(key, total) != total:
+                raise _carried(key[1])
 
-    def between_loops(self, step: int) -> int:
-        """For `job.step`."""
-        return ResumedStep(step) if self._skipped else step
+    def check_is_meant(self, total: int, course: Course, tracked: Sequence[object]) -> None:
+        """A rerun gives the job's loop another total, which stands unless it may be carried."""
+        length = course.total - (course.counted_from or 0)
+        is_raised = total > course.total
+        if is_raised and self._is_in_item(total):
+            return
+        self.check_has_not_grown(total)
+        is_counted_twice = total == course.total + length and self._counts != _counts(tracked)
+        if is_counted_twice or length == total <= course.step:
+            raise RefusalError(_differs(total, course.total))
 
-    def first(self, course: Course, total: int, step: int, is_rerun: bool) -> int:
-        """Of the loop that the job is in. `step` is what `job.step` has given."""
-        taken = self._first(course, total, step, is_rerun)
-        if not (self._sum and self._sum[1] == total):
-            return taken
-        start = index(total) - (course.total - (course.earlier_total or 0))
-        if is_rerun and course.earlier_total and start == 0 and taken < course.total:
-            raise RefusalError(_falls_short(total, course.total))
-        if total != taken:
-            has_added = self._sum_at_first not in (None, total)  # or it adds after each loop
-            if has_added and not (is_rerun or start in (0, step, self._sum_at_first)):
-                self._wrong_sum = _falls_short(total, taken)
-            self._adder, self._skipped, self._unexplained = self._sum[0], taken - index(total), None
-        return taken
+    def check_has_not_grown(self, total: int) -> None:
+        """In a process that has left out a phase's lines."""
+        for key in self._holders:
+            if self._first[key] != total:
+                raise _carried(key[1])
 
-    def _first(self, course: Course, total: int, step: int, is_rerun: bool) -> int:
-        has_skipped = bool(course.earlier_total) and total < course.total
-        is_added_up = has_skipped and total == course.total - (course.earlier_total or 0)
-        if is_added_up and is_rerun and total <= course.step:
-            raise RefusalError(_falls_short(total, course.total))
-        if is_added_up and not is_rerun:
-            self._skipped, self._asked, self._added = course.total - total, total, total
-        elif is_added_up or (has_skipped and not is_rerun):
-            self._unexplained = total, course.total
-        if not is_rerun:
-            return course.total
-        if total > course.total and isinstance(step, ResumedStep):
-            length = course.total - (course.counted_from or 0)
-            return course.total if step.has_counted(length, total) else index(total)
-        return index(total)
+    def _is_in_item(self, total: int) -> bool:
+        return any(type(n) in _NUMBERS and n == total for _, n in skeleton.leaves([self._item]))
 
-    def later(self, course: Course, total: int, item: object = None) -> int:
-        is_counted, total, self.doubt = isinstance(total, Counted), index(total), ""
-        if self._unexplained and total <= course.step:
-            raise RefusalError(_falls_short(*self._unexplained))
-        if is_counted or not self._skipped:
-            return total
-        added = total - self._asked
-        if total > course.step and self._sum != (self._adder, total):
-            constants = {each for each in self._constants if type(each) is int}
-            given, plain = set(_numbers_in(item)), {total, total - course.step}
-            sources = given & {total, added}, given | {self._added}, constants
-            named = next(filter(None, (each & {*plain, added} for each in sources)), set())
-            if named and total not in named:  # the steps that are left prove less
-                named |= {added} & constants
-            if named and named <= plain:
-                return total
-            if named != {added}:
-                self.doubt = _falls_short(self._asked, self._asked + self._skipped)
-        elif self._sum == (self._adder, total):
-            self.doubt = self._wrong_sum
-        self._asked, self._added = total, added
-        return total + self._skipped
+    def compare(self, asked: int, total: int) -> None:
+        """Where a new process comes to the job's loop."""
+        self.doubt = _differs(asked, total) if asked != total else ""
 
 
-def _numbers_in(item: object, depth: int = 3) -> Iterator[int]:
-    """Such as a phase's steps, or the length of its loader."""
-    if isinstance(item, int):
-        yield item
-    elif isinstance(item, Sized) and not isinstance(item, str):
-        with suppress(TypeError, NotImplementedError):  # a loader of an endless data set
-            yield len(item)
-    parts = item if isinstance(item, tuple | list | dict) else getattr(item, "__dict__", ())
-    for part in islice(parts.values() if isinstance(parts, Mapping) else parts, MAX_PARTS):
-        yield from _numbers_in(part, depth - 1) if depth > 1 else ()
-
-
-def _falls_short(total: int, wanted: int) -> str:
-    return (
-        f"a new process has asked for job.steps({total}) where the job had asked for {wanted}, as "
-        "if its totals came from a variable that the skipped phases add to; work each total out "
-        "from its phase's item, as in job.steps(20 * epoch)"
+def _carried(name: str) -> RefusalError:
+    return RefusalError(
+        f"the totals of job.steps are in `{name}`, which is set before job.phases and changes from "
+        f"phase to phase, and a new process skips the phases that have ended; {_REMEDY}"
     )
+
+
+def _differs(asked: int, total: int) -> str:
+    return (
+        f"a new process has asked for job.steps({asked}) where the job had asked for {total}, as "
+        "if its totals came from a variable that the skipped phases add to, or that it has added "
+        f"to again; {_REMEDY}"
+    )
+
+
+def _counts(tracked: Sequence[object]) -> list[object]:
+    return [part for each in tracked for part in _parts(each).values() if type(part) is int]
+
+
+def _variables(tracked: Sequence[object]) -> Variables:
+    """The untracked numbers of the script's own code that is running now."""
+    found: Variables = {}
+    kept = {id(part) for each in tracked for part in (each, *_parts(each).values())}
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        module = str(frame.f_globals.get("__name__"))
+        if _is_the_scripts(module):
+            scopes = {module: frame.f_globals}
+            if frame.f_code.co_flags & inspect.CO_OPTIMIZED:
+                scopes[f"{module}.{frame.f_code.co_qualname}"] = _locals(frame)
+            for scope, names in scopes.items():
+                for name, value in list(names.items()):
+                    found |= {(scope, at): n for at, n in _numbers(name, value, kept, MAX_DEPTH)}
+    return found
+
+
+def _locals(frame: FrameType) -> dict[str, object]:
+    """Before Python 3.13 the frame keeps this dict, which would keep its old tensors alive."""
+    names = dict(held := frame.f_locals)
+    if type(held) is dict and sys.getrefcount(held) <= 3:  # or `locals()` has it
+        held.clear()
+    return names
+
+
+def _numbers(name: str, value: object, kept: set[int], depth: int) -> Iterator[tuple[str, object]]:
+    if type(value) in _NUMBERS:
+        yield name, value
+    elif depth and id(value) not in kept:
+        for suffix, part in _parts(value).items():
+            yield from _numbers(name + suffix, part, kept, depth - 1)
+
+
+def _parts(value: object) -> dict[str, object]:
+    """It runs none of the script's code. A library's object, such as a progress bar, has none."""
+    if type(value) is dict and len(value) <= MAX_PARTS:
+        return {f"[{key!r}]": part for key, part in value.items() if type(key) is str}
+    kind = type(value)
+    is_plain = issubclass(kind, Namespace | SimpleNamespace) or _is_the_scripts(kind.__module__)
+    if is_plain and kind.__dictoffset__ and not issubclass(kind, type | ModuleType):
+        held = object.__getattribute__(value, "__dict__")
+        return {f".{key}": part for key, part in held.items()} if len(held) <= MAX_PARTS else {}
+    return {}
+
+
+def _is_the_scripts(module: str) -> bool:
+    package = str(module).partition(".")[0]
+    file = str(getattr(sys.modules.get(module), "__file__", ""))
+    is_a_library = package in sys.stdlib_module_names or "-packages" in file
+    return module == "__main__" or not (is_a_library or package == "firstfault")
