@@ -1,13 +1,9 @@
 """The scratch folder of `firstfault run --rehearse`, in which its ranks note what has happened."""
 
 import os
-import shutil
-from collections.abc import Callable
 from contextlib import suppress
 from enum import StrEnum
 from pathlib import Path
-
-from firstfault.rank.originals import Originals
 
 VARIABLE = "FIRSTFAULT_REHEARSAL"  # tells ranks where the folder is
 
@@ -35,15 +31,6 @@ class Scratch:
     def export(self, path: str | os.PathLike[str]) -> Path:
         """Where a file goes that the script has asked for at `path`."""
         return self.folder.joinpath("exports", *Path(os.path.abspath(path)).parts[1:])
-
-    def close(self, say: Callable[[str], object]) -> None:
-        """Puts back what the script has replaced. If that fails, the folder keeps its copies."""
-        if displaced := Originals(self.folder).put_back():
-            say(
-                "replaced files were put back, unless a command or another run may have written "
-                f"them; the other version of each is in {displaced}"
-            )
-        shutil.rmtree(self.folder, ignore_errors=True)
 
     def is_first(self, name: str) -> bool:
         """True for one call with that name, in all processes."""

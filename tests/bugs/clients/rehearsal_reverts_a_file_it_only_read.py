@@ -3,7 +3,7 @@
 import threading
 import time
 
-from phased import output, run
+from phased import run
 from trial import FOLDER, conclude
 
 (FOLDER / "config.yaml").write_text("lr: 1")
@@ -11,7 +11,7 @@ from trial import FOLDER, conclude
 S = """
 import shutil
 shutil.copy("config.yaml", "out") if CONTROL else os.system("cp config.yaml out/")
-note()
+open('out/began', 'w').close()
 opt = torch.optim.SGD(model.parameters(), .02); sampler = job.sampler(400, 8); job.track(model, opt)
 for step in job.steps(12):
     with step: loss(sampler[step.batch]).backward()
@@ -19,15 +19,15 @@ for step in job.steps(12):
 
 
 def user():
-    while not (FOLDER / "notes").exists():
+    while not (FOLDER / "out/began").exists():
         time.sleep(0.1)
     time.sleep(2)
     (FOLDER / "config.yaml").write_text("lr: 2")
 
 
 threading.Thread(target=user, daemon=True).start()
-assert run(S, flags=["--rehearse"]) == 0
+assert run(S, flags=["--rehearse", "--writable=out"]) == 0
 conclude(
     (v := (FOLDER / "config.yaml").read_text()) != "lr: 2",
-    f"the user saved 'lr: 2', and the file now has {v!r}; {[l for l in output().splitlines() if 'displaced' in l]}",
+    f"the user saved 'lr: 2', and the file now has {v!r}",
 )

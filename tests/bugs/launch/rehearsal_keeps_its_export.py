@@ -1,4 +1,4 @@
-"""`run --rehearse` says "any other file that the script replaces is put back at the end". The real
+"""`run --rehearse` throws the script's writes away. The real
 export must be there afterwards. The argument picks how the script replaces it:
 folder (default): writes export.new, renames export to export.old and export.new to export, removes export.old
 link: writes a new file, and points the link export/model.pt at it
@@ -47,12 +47,12 @@ def show(bench):
         raise SetUpFailed(bench.read("run.log")[-1500:])
     is_back, promised = (
         bench.read("export/model.pt") == "REAL",
-        "is put back" in bench.read("run.log"),
+        "thrown away" in bench.read("run.log"),
     )
     files = sorted(str(p.relative_to(bench.dir)) for p in bench.dir.glob("export*/*"))
     return (
         not is_back,
-        f"{way}: said that files are put back: {promised}; export/model.pt is the real one: {is_back}; {files}; {last_line(bench.read('run.log'))[:80]}",
+        f"{way}: said that writes are thrown away: {promised}; export/model.pt is the real one: {is_back}; {files}; {last_line(bench.read('run.log'))[:80]}",
     )
 
 

@@ -1,4 +1,4 @@
-"""docs/run.md, Rehearse a script: a file that the script replaces is put back when the rehearsal ends.
+"""docs/run.md, Rehearse a script: a rehearsal changes no real file.
 
 The script ends with torch.save over the real model.pt. That must be back afterwards, and the command must exit 0.
 room: --log-dir is on a disk with room for one copy of model.pt, but not for two.

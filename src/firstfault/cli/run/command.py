@@ -24,6 +24,7 @@ from firstfault.cli.console import Console
 from firstfault.cli.logfmt import log_to_stderr
 from firstfault.cli.options import DEFAULT_CONFIG, plain_errors
 from firstfault.cli.run import local, rehearsal
+from firstfault.cli.run.confinement import Confinement, UnconfinedError, confined
 from firstfault.cli.run.host import LocalHost
 from firstfault.cli.run.meeting import Head, Invitation, Member, meet
 from firstfault.cli.run.session import FAILED, Session, Terms
@@ -48,6 +49,8 @@ class Options:
     host: str | None
     elastic: bool
     rehearse: bool
+    overlay: tuple[Path, ...]
+    writable: tuple[Path, ...]
     tp: int | None
     pp: int | None
     collective_timeout: float | None
@@ -59,6 +62,7 @@ class Options:
     kernel_log: Path | None
 
 
+_folder = click.Path(exists=True, file_okay=False, path_type=Path)
 _seconds = click.FloatRange(0, NO_TIMER_S, min_open=True)
 
 
@@ -77,6 +81,18 @@ _seconds = click.FloatRange(0, NO_TIMER_S, min_open=True)
     "--rehearse",
     is_flag=True,
     help="With --elastic: try a few steps of each loop through faults, in a scratch folder.",
+)
+@click.option(
+    "--overlay",
+    type=_folder,
+    multiple=True,
+    help="With --rehearse: one more folder in which writes succeed, and are thrown away.",
+)
+@click.option(
+    "--writable",
+    type=_folder,
+    multiple=True,
+    help="With --rehearse: a folder whose real files the script may change.",
 )
 @click.option("--tp", type=click.IntRange(1), help="Ranks in a tensor group, if known.")
 @click.option("--pp", type=click.IntRange(1), help="Stages in a pipeline, if known.")
@@ -125,7 +141,7 @@ def run(script: str, arguments: tuple[str, ...], **given: Any) -> None:
     try:
         with plain_errors(Rejected, Unreachable), ExitStack() as stack:
             stack.enter_context(local.leaving_no_process())
-            status = _launch(command, flags, options, console, stack)
+            status = _launch(command, Path(script).parent, flags, options, console, stack)
     except KeyboardInterrupt:
         status = 128 + signal.SIGINT
     finally:
@@ -134,12 +150,20 @@ def run(script: str, arguments: tuple[str, ...], **given: Any) -> None:
 
 
 def _launch(
-    command: list[str], flags: Flags, options: Options, console: Console, stack: ExitStack
+    command: list[str],
+    home: Path,
+    flags: Flags,
+    options: Options,
+    console: Console,
+    stack: ExitStack,
 ) -> int:
+    """`home` is the script's folder."""
     terms = Terms(lasting=True, shutdown_s=flags.shutdown_timeout, signals=flags.signals_to_handle)
     if options.rehearse:
         _check_rehearsal(flags, options)
         options = replace(options, sit_out=False)  # every replica is to meet each fault
+    elif options.overlay or options.writable:
+        raise click.UsageError("--overlay and --writable go with --rehearse")
     if options.config:
         path, config, port = options.config, load_config(options.config), None
         _check_agreement(config, flags, options)
@@ -159,9 +183,12 @@ def _launch(
     scratch = Scratch(path.parent / "rehearsal") if options.rehearse else None
     if scratch:
         scratch.folder.mkdir()
-        stack.callback(scratch.close, console.say)
+        stack.callback(shutil.rmtree, scratch.folder, ignore_errors=True)
+        confinement = _confine(home, path.parent, options, stack)
+        command = [*confinement.prefix, *command]
+        environment |= confinement.environment
         environment[REHEARSAL_VARIABLE] = str(scratch.folder)
-        console.say(rehearsal.OPENING)
+        console.say(rehearsal.opening(confinement.overlays))
     launcher = partial(
         Subprocesses, config, command, environment, terms.shutdown_s,
         stdin=None, expand=substitute, first_port=port, console=console.copy_for,
@@ -190,6 +217,19 @@ def _check_rehearsal(flags: Flags, options: Options) -> None:
         raise click.UsageError("--rehearse plays every host, so use --local-hosts in one command")
     if _tables(flags, options, options.local_hosts)["job"]["dp"] < 2:
         raise click.UsageError("--rehearse needs two replicas or more, as with --local-hosts 2")
+
+
+def _confine(home: Path, run_folder: Path, options: Options, stack: ExitStack) -> Confinement:
+    usual = Path.cwd(), home, Path(os.path.expanduser("~"))
+    try:
+        return stack.enter_context(
+            confined([*usual, *options.overlay], [run_folder, *options.writable])
+        )
+    except UnconfinedError as error:
+        raise click.UsageError(
+            f"--rehearse cannot keep the script from changing real files on this machine, since "
+            f"{error}; allow user namespaces, or use Linux 6.2 or later with Landlock on"
+        ) from None
 
 
 def _interpreter(script: str, flags: Flags) -> list[str]:

@@ -1,12 +1,19 @@
 """What `firstfault run --rehearse` makes of the job that it has run."""
 
+from collections.abc import Sequence
+
 from firstfault.cli.run.session import FAILED
 from firstfault.rank.rehearsal import RESTART_AT, Event, Scratch
 
-OPENING = (
-    "this is a rehearsal: checkpoints and the files of job.write go to a scratch folder, and "
-    "job.leads is false; other files are written as usual, and only some can be put back at the end"
-)
+
+def opening(overlays: Sequence[str]) -> str:
+    others = "other files cannot be written"
+    if overlays:
+        others = f"other writes are thrown away in {', '.join(overlays)}, and fail elsewhere"
+    return (
+        "this is a rehearsal: checkpoints and the files of job.write go to a scratch folder, and "
+        f"job.leads is false; {others} (see --overlay and --writable)"
+    )
 
 
 def conclusion(scratch: Scratch, status: int) -> tuple[int, str]:

@@ -103,15 +103,6 @@ def _is_torchruns_worker() -> bool:
     return os.path.basename(os.environ.get("TORCHELASTIC_ERROR_FILE", "-")) in ("", "error.json")
 
 
-def _keep_originals(scratch: str) -> None:
-    from pathlib import Path
-
-    from firstfault.rank.originals import Originals
-
-    (originals := Originals(Path(scratch))).begin()
-    sys.addaudithook(originals.on_event)
-
-
 def _run_the_sites_own() -> None:
     """This file hides any other of its name."""
     here = os.path.dirname(__file__)
@@ -128,7 +119,5 @@ if os.getsid(0) == os.getpid() and (_exits := os.environ.get("FIRSTFAULT_EXITS")
 # An elastic script begins the watch itself.
 if "FIRSTFAULT_STORE_PORT" in os.environ and not _is_torchruns_worker():
     sys.meta_path.insert(0, _AfterTorch())
-if (_scratch := os.environ.get("FIRSTFAULT_REHEARSAL")) and find_spec("firstfault"):
-    _keep_originals(_scratch)
 if __name__ == "sitecustomize":
     _run_the_sites_own()
