@@ -167,6 +167,7 @@ def test_a_rendezvous_port_that_is_taken_is_named_at_once(run, tmp_path):
         (["--nnodes=1:4"], "fixed size"),
         (["--nproc-per-node=0"], "positive number"),
         (["--nproc=0"], "positive number"),
+        (["--exit-barrier-timeout=60", "--nnodes=2"], "--node-rank"),
         (["--nnode", "2"], "give each command its --node-rank"),
         (["--nnodes=2"], "--node-rank"),
         (["--nnodes=2", "--node-rank=2"], "below --nnodes"),
@@ -184,6 +185,13 @@ def test_a_mistake_is_named_before_anything_starts(tmp_path, flags, cause):
     result = CliRunner().invoke(main, arguments)
     assert result.exit_code in (1, 2) and cause in result.output
     assert not (tmp_path / "logs").exists()
+
+
+@pytest.mark.parametrize("kind", ["gpu", "xpu"])
+def test_ranks_are_counted_by_the_devices_that_pytorch_sees(monkeypatch, kind):
+    monkeypatch.setattr("firstfault.cli.run.torchrun._devices", lambda: 3)
+    result = CliRunner().invoke(main, ["run", f"--nproc-per-node={kind}", "--tp=2", __file__])
+    assert "does not divide 3 ranks" in result.output
 
 
 def test_two_runs_never_draw_the_same_ports(monkeypatch):

@@ -22,6 +22,7 @@ _WITHOUT_EFFECT = (
     ("rdzv-backend",), ("monitor-interval",), ("start-method",), ("local-addr",),
     ("redirects", "-r"), ("tee", "-t"), ("event-log-handler",), ("logs-specs",),
     ("duplicate-stdout-filters",), ("duplicate-stderr-filters",), ("log-line-prefix-template",),
+    ("exit-barrier-timeout",),
 )  # fmt: skip
 
 _names: set[str] = set()  # of torchrun's flags, as they are declared
@@ -94,11 +95,11 @@ def _nodes(_: click.Context, __: click.Parameter, text: str | None) -> int | Non
 def _processes(_: click.Context, __: click.Parameter, text: str | None) -> int | None:
     if text is None or (text.isdecimal() and int(text) > 0):
         return int(text) if text else None
-    if text not in ("auto", "cpu", "gpu"):
-        raise click.BadParameter("should be a positive number, auto, cpu or gpu")
+    if text not in ("auto", "cpu", "gpu", "xpu"):
+        raise click.BadParameter("should be a positive number, auto, cpu, gpu or xpu")
     devices = _devices() if text != "cpu" else 0
-    if text == "gpu" and not devices:
-        raise click.BadParameter("PyTorch sees no GPU")
+    if text in ("gpu", "xpu") and not devices:
+        raise click.BadParameter(f"PyTorch sees no {text.upper()}")
     return devices or len(os.sched_getaffinity(0))
 
 

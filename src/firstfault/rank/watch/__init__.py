@@ -13,6 +13,7 @@ that ignores that variable gets there by way of `isolated`.
     threads     tells the script's own operations from those of `async_save`'s thread
     tracker     turns all that, and the hints of `firstfault.watch`, into a position
     publisher   decides which of a rank's processes writes that position
+    unjoined    in an elastic job, refuses a script that trains without `join`
 """
 
 import os

@@ -43,7 +43,7 @@ class Publisher:
                 epoch=assignment.generation, regroup=view.regroup,
             )  # fmt: skip
             self._board = os.open(assignment.path("board"), os.O_RDWR)  # closing it would unlock
-            self._writes = _is_the_rank(assignment)
+            self._writes = is_the_rank(assignment)
         self.world: Sequence[int] = range(self.ranks)  # the job's rank for each of torch's
         self.tracker = Tracker(self._publish, time.monotonic, start)
         self._is_the_rank = self._writes  # a wrapper may get over its child's failure
@@ -103,7 +103,7 @@ def _has_an_agent(assignment: Assignment) -> bool:
     return False
 
 
-def _is_the_rank(assignment: Assignment) -> bool:
+def is_the_rank(assignment: Assignment) -> bool:
     """The agent gives each rank its own session, but a rank may give a child one too."""
     if os.getsid(0) != os.getpid():
         return False

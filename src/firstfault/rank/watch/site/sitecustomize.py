@@ -9,6 +9,7 @@ import sys
 import time
 from collections.abc import Callable, Sequence
 from functools import partial, wraps
+from importlib import import_module
 from importlib.machinery import ModuleSpec, PathFinder
 from importlib.util import find_spec, module_from_spec
 from types import ModuleType
@@ -44,8 +45,10 @@ class _AfterTorch:
 
 
 def _watch() -> None:
+    """An elastic script begins the watch itself."""
+    name = "intercept" if "FIRSTFAULT_STORE_PORT" in os.environ else "unjoined"
     try:
-        from firstfault.rank.watch.intercept import install
+        install = import_module(f"firstfault.rank.watch.{name}").install
     except (ImportError, AttributeError) as error:  # no firstfault here, or no torch.distributed
         print(f"firstfault cannot watch this Python ({error})", file=sys.stderr)
     else:
@@ -116,8 +119,7 @@ for _name in ("fsync", "fdatasync"):
     setattr(os, _name, wraps(_plain)(partial(_sync, _plain)))
 if os.getsid(0) == os.getpid() and (_exits := os.environ.get("FIRSTFAULT_EXITS")):
     os._exit = wraps(os._exit)(partial(_exit, os._exit, os.getpid(), _exits))  # type: ignore[assignment]
-# An elastic script begins the watch itself.
-if "FIRSTFAULT_STORE_PORT" in os.environ and not _is_torchruns_worker():
+if "FIRSTFAULT_SEAT" in os.environ and not _is_torchruns_worker():
     sys.meta_path.insert(0, _AfterTorch())
 if __name__ == "sitecustomize":
     _run_the_sites_own()
