@@ -92,28 +92,25 @@ def test_a_rerun_that_trains_nothing_claims_nothing_and_says_what_it_does_not_wr
 
 
 @pytest.mark.parametrize(
-    ("text", "wanted"),
-    [
-        ("str(job.step)", "0"),
-        pytest.param(
-            "sys.argv[1]",
-            "2",
-            marks=pytest.mark.xfail(strict=True, reason="it makes the same calls as the first"),
-        ),
-    ],
+    ("text", "once", "wanted"),
+    [("str(job.step)", True, "0"), ("sys.argv[1]", True, "0"), ("sys.argv[1]", False, "2")],
 )
-def test_a_rerun_writes_its_settings_before_the_loop_but_no_first_state(
-    job, tmp_path, text, wanted
+def test_a_rerun_keeps_a_file_from_before_the_loop_unless_it_is_told_to_write_it_again(
+    job, tmp_path, text, once, wanted
 ):
+    """The first two make the same calls with the same bytes, and only one may be replaced."""
     script = f"""
         job.track(model, optimizer)
         text = {text}
-        job.write("first", lambda file: file.write(text.encode()))
+        job.write("first", lambda file: file.write(text.encode()), once={once})
         for step in job.steps(2):
             with step:
                 train(step)
     """
-    assert [job(script, setting, hosts=1).status for setting in (0, 2)] == [0, 0]
+    runs = [job(script, setting, hosts=1) for setting in (0, 2)]
+    assert [done.status for done in runs] == [0, 0]
+    assert ("is kept as an earlier run wrote it" in runs[1].output) == once
+    assert ("pass once=False" in runs[1].output) == once
     assert (tmp_path / "first").read_text() == wanted
 
 
@@ -295,10 +292,12 @@ MEAN = """
 """
 
 
-@pytest.mark.parametrize(("hosts", "epochs"), [(2, 3), (1, 2)])
-def test_a_rerun_leaves_out_an_ended_epoch_whose_mean_loss_it_cannot_print(job, hosts, epochs):
+@pytest.mark.parametrize(("hosts", "first", "epochs"), [(2, 2, 3), (1, 2, 2), (1, 1, 2)])
+def test_a_rerun_leaves_out_an_ended_epoch_whose_mean_loss_it_cannot_print(
+    job, hosts, first, epochs
+):
     text = MEAN + "    job.write('model', lambda file: note(exported=True))"
-    assert job(text, 2, hosts=hosts).status == 0
+    assert job(text, first, hosts=hosts).status == 0
     done = job(text, epochs, hosts=hosts)
     assert (done.status, done.told("Verdict")) == (0, [])
     assert [note["step"] for note in done.notes if "exported" in note] == [epochs]
@@ -336,6 +335,13 @@ def test_a_restart_after_a_break_loads_the_checkpoint_that_its_plan_names(job):
     assert ("of step 12" in done.told("Plan")[0]) == ("/step-12" in done.output)
 
 
-@pytest.mark.xfail(strict=True, reason="those lines may read what the line before the break set")
-def test_a_replacement_that_missed_a_break_runs_the_lines_after_it(job):
-    assert sum("after" in note for note in job(BREAKS).notes) == 2
+def test_a_replacement_that_missed_a_break_says_so_and_its_twin_exports(job, tmp_path):
+    done = job(BREAKS + "    job.write('model', lambda file: file.write(b'%d' % job.step))")
+    assert (done.status, (tmp_path / "model").read_text()) == (0, "12")
+    assert [note["replica"] for note in done.notes if "after" in note] == [0]
+    assert "only its twins run the lines after that loop; job.stop()" in done.output
+
+
+def test_one_that_missed_a_stop_runs_the_lines_after_the_loop(job):
+    done = job(BREAKS.replace("== 12:\n            break", "== 11:\n            job.stop()"))
+    assert sorted(note["replica"] for note in done.notes if "after" in note) == [0, 1]
