@@ -168,16 +168,27 @@ def test_on_load_is_called_alike_in_stages_of_which_one_has_added_a_group(job):
 
 
 @pytest.mark.job
-@pytest.mark.parametrize(("each_phase", "count"), [(True, 1), (False, 3)])
-def test_only_a_scheduler_that_outlasts_a_left_out_phase_gets_its_count(job, each_phase, count):
+@pytest.mark.parametrize(
+    ("each_phase", "first", "test", "counts"),
+    [
+        (True, None, "step", [1]),
+        (False, None, "step", [3]),
+        (True, "Ramp()", "resumed_step", [1]),
+        (False, "Ramp()", "resumed_step", [3]),
+        (True, None, "resumed_step", []),
+    ],
+)
+def test_only_a_scheduler_that_outlasts_an_ended_phase_gets_its_count(
+    job, each_phase, first, test, counts
+):
     text = f"""
         class Ramp:
             def __init__(self):
                 self.optimizer, self.count = optimizer, 0
         job.track(model, optimizer)
-        ramp = None
+        ramp = {first}
         for total in job.phases(range(2, int(sys.argv[1]))):
-            if job.step < total:
+            if job.{test} < total:
                 ramp = Ramp() if {each_phase} or not ramp else ramp
                 for step in job.steps(total, manual=True):
                     with step:
@@ -185,7 +196,9 @@ def test_only_a_scheduler_that_outlasts_a_left_out_phase_gets_its_count(job, eac
                         ramp.count += 1
     """
     job(text, 3, hosts=1)
-    assert job(text, 4, hosts=1).notes[0]["count"] == count
+    done = job(text, 4, hosts=1)
+    assert [note["count"] for note in done.notes] == counts
+    assert ("has only now built its Ramp" in done.output) == (not counts)
 
 
 @pytest.mark.job

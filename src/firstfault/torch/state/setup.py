@@ -41,6 +41,7 @@ class Setup:
         self._loaded_flags: dict[int, bool] = {}  # from a checkpoint, as are the counts
         self._loaded_counts: dict[str, Any] = {}
         self._loaded_bases: dict[str, Any] = {}
+        self._unclaimed: set[str] = set()  # the names of those that no scheduler has taken
         self._loaded_rates: list[object] = []  # of the optimizers' groups, as `track` returned
         self._opening: dict[str, Any] = {}  # what earlier phases had changed as this one opened
         self._loaded_opening: dict[str, Any] = {}
@@ -163,6 +164,23 @@ class Setup:
     def restore_the_rest(self) -> None:
         rest = {"requires_grad": {}, "groups": [], "counts": self._loaded_counts}
         self.restore(rest | {"bases": self._loaded_bases}, may_shrink=False)
+
+    def close_loaded_phase(self) -> None:
+        """Its counts go to the schedulers that there are, and to none that is built later."""
+        if any(self._loaded_counts.values()):
+            self.find_schedulers()
+            self.restore_the_rest()
+        counts, self._loaded_counts = self._loaded_counts.items(), {}
+        self._unclaimed = {name for name, each in counts if each and name not in self._schedulers}
+
+    def check_none_is_late(self) -> None:
+        """One that is built in each phase and one that is built only once then look the same."""
+        for name in sorted(self._unclaimed & self._schedulers.keys()):
+            raise RefusalError(
+                f"the script left out the loop that the checkpoint ends, and has only now built "
+                f"its {name.rpartition(' of ')[0]}, so nothing shows whether that is to go on from "
+                "the checkpoint's counts; call job.steps there even if no step is left"
+            )
 
     def restore(self, saved: dict[str, Any], may_shrink: bool) -> None:
         """What does not fit is left for `load_state_dict` to refuse."""
