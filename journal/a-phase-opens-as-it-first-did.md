@@ -33,4 +33,8 @@ We meant to delete the subclass of `int` altogether. Two kinds of rerun still ha
 - **A loop outside `phases`.** Its opening is the script's whole top, where `job.step` sets a scheduler or a seed. With a plain `int`, a rerun at step 20 of 40 that asks for 60 is either `job.step + 40` or a raised total. Letting it stand trains a requeued job too long, and refusing it stops two scripts of `tests/bugs` that are sound.
 - **A loop that the script left early.** A rerun goes on in such a loop, and `if job.step >= end: continue` is how a script with one total and a `job.stop()` at each epoch's end keeps it out. With the opening step, that epoch would have trained on, in silence. We found this by reading the generated loops, before any test did.
 
-A test of tracked state can still leave the job's loop out. If no run has shown what the lines after it change, that used to pass, and is now refused.
+A test of tracked state can still leave the job's loop out. If no run has shown what the lines after it change, that used to pass, and is now refused. So is a hand-written scheduler that is first built after such a phase, which may or may not be meant to go on.
+
+## What broke
+
+`while job.step < total and (step := job.begin(total))` shows that it has left its loop only as the phase ends, so its checkpoint holds the lines after the loop too. The test of `job.step` had kept a new process out of that loop, and code for left-out loops had undone those lines. Now the process came in, and ran them twice. Such a loop is now left out for every script, which also mends one that ends by `islice`.

@@ -50,6 +50,23 @@ def test_a_restart_that_leaves_out_an_ended_loop_runs_its_phases_lines_once(job,
     assert (done.status, done.notes[-1]["phases"]) == (0, 2)
 
 
+def test_so_does_one_that_comes_to_a_loop_which_was_left_only_with_its_phase(job):
+    text = """
+        import itertools
+        job.track(model, optimizer, counts)
+        for total in job.phases([2, 4]):
+            if (total, job.generation) == (4, 0):
+                await_checkpoint(2), die_once()
+            for step in itertools.islice(steps := iter(job.steps(total)), 2):
+                with step:
+                    train(step)
+            counts.whole += 1
+        note(phases=counts.whole)
+    """
+    done = job(text, hosts=1)
+    assert (done.status, done.notes[-1]["phases"]) == (0, 2)
+
+
 def test_no_checkpoint_holds_what_the_lines_after_its_loop_did_to_the_weights(job, tmp_path):
     text = """
         import itertools
@@ -310,7 +327,6 @@ def test_but_not_if_the_lines_after_its_loop_change_the_state(job):
     assert (done.status, done.notes) == (1, []) and "if losses:" in done.output
 
 
-@pytest.mark.xfail(strict=True, reason="it runs the lines after a loop that it has not trained")
 def test_a_rerun_from_an_epochs_end_can_print_that_epochs_mean_loss(job):
     assert [job(MEAN, epochs, hosts=1, flags=["--max-restarts=0"]).status for epochs in (1, 2)] == [0, 0]  # fmt: skip
 
