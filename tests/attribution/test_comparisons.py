@@ -31,9 +31,10 @@ def bundle_of(*comparisons, ranks_per_host=2):
     "comparisons",
     [[lost(7, clean_step=0)], [lost(7, may_overflow=True), lost(900, may_overflow=True)]],
 )
-def test_results_that_are_wrong_at_every_try_convict_a_replicas_only_host(comparisons):
+def test_results_that_are_wrong_at_every_try_name_a_replicas_only_host(comparisons):
     verdict = attribute(bundle := bundle_of(*comparisons))
-    assert (verdict.outcome, faulty_hosts(verdict), verdict.ranks) == ("attributed", ("h1",), (2,))
+    assert (verdict.outcome, verdict.hosts, verdict.ranks) == ("attributed", ("h1",), (2,))
+    assert (verdict.claim, faulty_hosts(verdict)) == ("origin", ())
     assert "rank 2 at step 7, batch 22, in head.weight" in verdict.summary
     assert {link.host for link in verdict.findings[0].chain if link.kind == "twin"} == {"h0", "h2"}
     assert to_json(attribute(bundles.decode(bundles.encode(bundle)))) == to_json(verdict)
@@ -82,7 +83,7 @@ def test_what_the_data_or_the_script_could_cause_is_never_a_fault(kind, steps):
     ],
     ids=["a slip", "undecided", "one twin", "two hosts", "no comparison"],
 )
-def test_the_verifier_refuses_a_fault_that_the_comparisons_do_not_show(doctored):
+def test_the_verifier_refuses_a_lone_host_that_the_comparisons_do_not_show(doctored):
     verdict = attribute(bundle := bundle_of(lost(7)))
     assert not any(verifier.objections(verdict, bundle))
     assert any(verifier.objections(verdict, doctored))

@@ -8,6 +8,7 @@ from firstfault.evidence.comparisons import APART_TIMES  # noqa: E402
 from firstfault.rank.numbers.comparing import ROUGH_NOISE  # noqa: E402
 from firstfault.rank.numbers.measures import distances  # noqa: E402
 from firstfault.torch.checks import checksums  # noqa: E402
+from firstfault.torch.checks.self_test import SelfTest  # noqa: E402
 from firstfault.torch.checks.sketches import measure  # noqa: E402
 from tests.pytorch.device import as_if_on_a_device  # noqa: E402
 from tests.pytorch.test_checksums import *  # noqa: E402, F403
@@ -44,3 +45,14 @@ def test_a_sound_gpu_repeats_a_batch_within_the_floor_of_the_noise(dtype):
     worst = max(distances(results[0], each).max() for each in results[1:])
     print(f"the worst tensor is {worst:.2g} apart")
     assert worst < APART_TIMES * ROUGH_NOISE / 3
+
+
+@pytest.mark.parametrize("precision", ["highest", "high", "medium"])
+@pytest.mark.parametrize("autocast", [False, True])
+def test_a_sound_gpu_passes_its_self_test_under_any_setting(request, precision, autocast):
+    request.addfinalizer(lambda: torch.set_float32_matmul_precision("highest"))
+    torch.set_float32_matmul_precision(precision)
+    with torch.autocast("cuda", enabled=autocast):
+        test = SelfTest(torch.device("cuda"))
+        for step in range(30):
+            test.run(step)

@@ -5,6 +5,10 @@ import shutil
 
 import pytest
 
+from firstfault import records
+from tests.pytorch.conftest import TOP
+from tests.run.conftest import script, until
+
 pytest.importorskip("torch")
 
 pytestmark = pytest.mark.job
@@ -271,3 +275,57 @@ def test_a_setting_that_each_committed_step_renews_costs_a_returning_replica_no_
 def test_two_replicas_that_go_back_for_a_flipped_weight_train_as_plain_pytorch_does(job):
     done = train(job, "flipped weight", "once", hosts=2)
     assert done.told("Plan: epoch 1: full restart") and not done.told("Verdict")
+
+
+DIFFERS = """
+job.track(model, optimizer)
+for step in job.steps(math.inf):
+    with step:
+        factor = 50 if job.replica == 1 and step.number >= 5 else 1
+        (model(torch.ones(2) + step.batch % 3).sum() * factor).backward()
+        time.sleep(0.05)
+"""
+
+
+def test_a_script_that_begins_to_differ_in_one_replica_has_its_host_cleared(run, tmp_path):
+    job = run("--elastic", "--local-hosts=3", "--spares=2", script(tmp_path, TOP + DIFFERS))
+    until(lambda: job.told("Verdict"))
+    cleared = until(lambda: [each for each in job.records() if isinstance(each, records.Release)])
+    assert (cleared[0].hosts, cleared[0].incident) == (("node1",), 1)
+    first = job.verdicts()[0]
+    assert (first.findings[0].rule, first.hosts) == ("wrong_numbers", ("node1",))
+    assert "fault" not in {each.claim for each in job.verdicts()}
+    assert "quarantined" not in job.output
+
+
+BROKEN = """
+def multiply(left, right):
+    return (left[:, :, None] * right).sum(1) * (1.05 if job.step >= int(sys.argv[1]) else 1)
+
+if job.replica == 0 and job.host != "spare0":
+    (kernels := torch.library.Library("aten", "IMPL")).impl("mm", multiply, "CPU")
+torch.nn.init.zeros_(model.weight)
+job.track(model, optimizer, counts)
+for step in job.steps(math.inf):
+    with step:
+        model(torch.eye(2) * (step.batch + 1)).sum().backward()
+    if step.committed:
+        note(host=job.host, batches=list(step.batches.values()), weight=model.weight[0, 0].item())
+    if step.committed and until_whole(step, 4):
+        break
+"""
+
+
+@pytest.mark.parametrize(("hosts", "first"), [(1, 3), (2, 3), (3, 0)])
+def test_a_small_error_that_a_known_product_shows_is_never_applied(job, hosts, first):
+    done = job(BROKEN, first, hosts=hosts)
+    assert done.status == 0, done.output
+    (verdict,) = done.told("Verdict")
+    assert "Verdict: attributed" in verdict and "wrong_product" in verdict
+    assert {each["host"] for each in done.notes if each["replica"] == 0} >= {"spare0"}
+    assert "got a matrix product in torch.float32 wrong" in done.output
+    assert "unverified" not in done.output
+    means = {each["step"]: sum(each["batches"]) / len(each["batches"]) for each in done.notes}
+    for each in done.notes:
+        expected = -0.01 * sum(means[step + 1] + 1 for step in range(each["step"]))
+        assert each["weight"] == pytest.approx(expected, rel=1e-5)

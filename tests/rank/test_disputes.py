@@ -19,10 +19,12 @@ def broken(error, *replicas):
     return lambda by, *_: error if by in replicas else 1.0
 
 
-def claims(job):
+def outcomes(job):
     lost = (Lost(replica, each.latest) for replica, each in enumerate(job.losses) if each.latest)
     bundles = (Bundle(job=job.spec, views=(View(),), events=(), lost=each) for each in lost)
-    return {each.lost.replica: verdict.claim for each in bundles if (verdict := attribute(each))}
+    verdicts = {each.lost.replica: verdict for each in bundles if (verdict := attribute(each))}
+    assert all(each.claim == "origin" for each in verdicts.values())
+    return {replica: each.outcome for replica, each in verdicts.items()}
 
 
 def next_loop(job):
@@ -46,7 +48,7 @@ def test_a_replica_that_has_matched_does_not_differ_by_design_in_the_next_loop(e
     job = Job(3, broken(error, 1))
     next_loop(job)
     assert job.train() == sound(3)
-    assert (claims(job), job.memory.is_verified) == ({1: "fault"}, True)
+    assert (outcomes(job), job.memory.is_verified) == ({1: "attributed"}, True)
 
 
 @SIZES
@@ -77,7 +79,7 @@ def test_gradients_that_shrink_do_not_make_the_sound_twin_stand_out():
     while job.step < PATROL_STEPS + 3:
         assert job.train()[0] == 1.0
         losers |= job.losers
-    assert (losers, claims(job), job.train()) == ({1}, {1: "origin"}, sound(2))
+    assert (losers, outcomes(job), job.train()) == ({1}, {1: "ambiguous"}, sound(2))
 
 
 @pytest.mark.parametrize("replicas", [3, 5])
@@ -130,7 +132,7 @@ def test_a_scripts_own_rare_draws_convict_nobody(replicas, share, size):
         job = Job(replicas, lambda *_, chance=chance: size if chance.random() < share else 1.0)
         for _ in range(30):
             assert len(patrol(job)) == len(job.train()) == replicas
-        assert set(claims(job).values()) <= ({"origin"} if size > 5 else set())
+        assert set(outcomes(job).values()) <= ({"ambiguous"} if size > 5 else set())
 
 
 def test_small_slips_that_keep_to_one_replica_name_it():
@@ -138,38 +140,13 @@ def test_small_slips_that_keep_to_one_replica_name_it():
     job = Job(3, lambda by, *_: 1.05 if by == 1 and chance.random() < 0.3 else 1.0)
     for _ in range(10):
         patrol(job), job.train()
-    assert claims(job) == {1: "origin"}
+    assert outcomes(job) == {1: "ambiguous"}
 
 
-@pytest.mark.xfail(strict=True, reason="no twin is left to repeat its batch")
-def test_a_lasting_error_that_begins_in_a_lone_replica_is_not_applied():
-    job = Job(2, broken(1e3, 0))
-    job.replicas = range(1)
-    assert job.train() != {0: 1e3}
-
-
-@pytest.mark.xfail(strict=True, reason="it may differ by design")
-def test_an_error_from_the_first_step_on_is_not_applied():
-    assert Job(3, broken(10.0, 1), calibrates=False).train() == sound(3)
-
-
-@pytest.mark.xfail(strict=True, reason="two results give no majority")
-def test_a_small_error_in_one_of_two_replicas_is_not_applied():
-    assert patrol(Job(2, broken(1.05, 1))) == sound(2)
-
-
-@pytest.mark.xfail(
-    strict=True, reason="only a patrol computes a gradient that is not flagged twice"
-)
-def test_a_small_error_between_patrols_is_not_applied():
-    assert Job(3, broken(1.05, 1)).train() == sound(3)
-
-
-@pytest.mark.xfail(strict=True, reason="a broken host leaves the same evidence")
 def test_a_script_that_begins_to_differ_in_one_replica_convicts_no_host():
     job = Job(3, lambda replica, *_: 0.5 if replica == 0 else 1.0)
     patrol(job)
-    assert "fault" not in claims(job).values()
+    assert outcomes(job) == {0: "attributed"}  # as the origin only
 
 
 def test_a_replica_that_is_back_from_sitting_out_does_not_lose_to_a_survivors_spike():
@@ -201,6 +178,11 @@ def test_an_error_that_no_twin_repeats_leaves_the_very_evidence_of_an_odd_batch(
         job.replicas = range(replicas)
         job.train()
     assert faulty.review.twins == odd.review.twins
+    for job in (faulty, odd):  # neither is blamed, and neither's step is called checked
+        assert (outcomes(job), job.memory.clean_step) == ({}, 0)
+        job.replicas = range(3)
+        patrol(job)
+    assert (outcomes(faulty), outcomes(odd)) == ({0: "attributed"}, {})
 
 
 def test_either_of_two_replicas_leaves_the_same_evidence_of_a_small_error():
@@ -208,6 +190,20 @@ def test_either_of_two_replicas_leaves_the_same_evidence_of_a_small_error():
     high, low = Job(2, broken(1.25, 1)), Job(2, lambda by, *_: 1.25 * broken(0.8, 0)(by))
     patrol(high), patrol(low)
     assert high.review.twins == low.review.twins
+    for job in (high, low):
+        assert (outcomes(job), job.memory.unverified) == ({}, summary.PARTED)
+
+
+def test_an_error_from_the_first_step_on_leaves_the_very_evidence_of_a_replica_that_differs():
+    """One host is off whatever replica it runs, and the other job's script scales one loss."""
+    hosts = ["h0", "broken", "h2"]
+    faulty = Job(3, lambda by, *_: 10.0 if hosts[by] == "broken" else 1.0, calibrates=False)
+    designed = Job(3, lambda by, *_: (1.0, 10.0, 1.0)[by], calibrates=False)
+    assert faulty.train() == designed.train() == {0: 1.0, 1: 10.0, 2: 1.0}
+    assert faulty.review.twins == designed.review.twins
+    for job in (faulty, designed):
+        assert outcomes(job) == {}
+        assert job.memory.unverified == f"{summary.DIFFER}: replica 1 stands out"
 
 
 def test_other_settings_in_an_unverified_loop_leave_the_very_evidence_of_an_easy_batch():

@@ -22,10 +22,17 @@ def answers(outcome):
 @pytest.mark.parametrize("size", ["nan", "spike"])
 def test_a_lasting_error_is_never_applied_and_its_host_is_named_within_three_steps(size):
     outcome = played(fault("wrong_numbers", "h2", size=size, gpu=1), job=ONE_HOST_EACH)
-    assert answers(outcome) == [("attributed", "fault", ["h2"])]
+    assert answers(outcome) == [("attributed", "origin", ["h2"])]
+    assert outcome.verdicts[0].fault_at_s and outcome.final.aside == ["h2"]
     assert sum(1 < at_s < outcome.verdicts[0].at_s for at_s in outcome.steps_at_s) <= 3
     assert (outcome.cost.wrong_steps, outcome.final.replicas) == (0, 4)
     assert "h2" not in outcome.final.hosts
+
+
+def test_a_host_that_passes_its_tests_stays_out_once_its_successor_matches_its_twins():
+    outcome = played(fault("wrong_numbers", "h2", hides=True), job=ONE_HOST_EACH, duration_s=40)
+    (verdict,) = outcome.verdicts
+    assert (verdict.closed, verdict.fault_at_s, outcome.final.aside) == ("confirmed", None, ["h2"])
 
 
 def test_in_a_pipeline_the_replica_is_suspected_and_a_diagnosis_finds_the_host():
@@ -51,7 +58,7 @@ def test_a_bad_batch_holds_one_step_and_names_nobody(size):
 
 def test_a_patrol_finds_a_quiet_error():
     outcome = played(fault("wrong_numbers", "h2", size="quiet"), job=ONE_HOST_EACH, duration_s=135)
-    assert answers(outcome) == [("attributed", "fault", ["h2"])]
+    assert answers(outcome) == [("attributed", "origin", ["h2"])]
     assert PATROL_STEPS - 5 < outcome.cost.wrong_steps < PATROL_STEPS + 5
 
 

@@ -3,17 +3,19 @@
 | The replica has | The answer |
 |---|---|
 | Slipped once, and been right at another try | None. It is only noted |
-| Been wrong at every try, and all its ranks are on one host | That host, with a `fault` |
+| Been wrong at every try, and all its ranks are on one host | That host |
 | The same, and its activations may have carried the error anywhere | `ambiguous`, over its hosts |
 | Slipped twice, as a script's own random numbers can make it | The same |
 | Stood out in three steps running, with no twin to decide | The same |
 | Twice had other weights than a majority, from the same sum | The same, over those ranks' hosts |
+
+Each claims only the `origin`, since a script can compute otherwise in one replica.
 """
 
 from collections.abc import Iterator, Sequence
 
 from firstfault.attribution.bundle import RULES_VERSION, Bundle
-from firstfault.attribution.verdict import Claim, Finding, Link, Outcome, Proof, Verdict
+from firstfault.attribution.verdict import Finding, Link, Outcome, Proof, Verdict
 from firstfault.evidence.comparisons import APART_TIMES, MAX_KEPT, Comparison, Lost
 from firstfault.job import hostlist
 from firstfault.job.topology import Topology
@@ -36,7 +38,6 @@ def verdict(bundle: Bundle, lost: Lost) -> Verdict | None:
     hosts = tuple(dict.fromkeys(map(host, suspects)))
     is_isolated = _lasts(cited) and len(hosts) == 1
     outcome: Outcome = "attributed" if is_isolated else "ambiguous"
-    claim: Claim = "fault" if is_isolated else "origin"
     who = hosts[0] if is_isolated else f"replica {lost.replica} ({hostlist.brief(hosts)})"
     shown = cited[:MAX_SHOWN]
     check = _SLIPS if first.kind == "outvoted" and not _lasts(cited) else _CHECK[first.kind]
@@ -52,10 +53,10 @@ def verdict(bundle: Bundle, lost: Lost) -> Verdict | None:
         check="" if is_isolated else check,
         trouble="wrong",
         proof=Proof("comparison"),
-        claim=claim,
+        claim="origin",
     )
     return Verdict(
-        outcome, hosts, finding.ranks, summary, (finding,), (), RULES_VERSION, claim=claim
+        outcome, hosts, finding.ranks, summary, (finding,), (), RULES_VERSION, claim="origin"
     )
 
 

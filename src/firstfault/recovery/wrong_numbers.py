@@ -2,6 +2,10 @@
 
 Its ranks say so in every heartbeat, so a coordinator that was away loses nothing. Twins go on
 testing it meanwhile. So its plan may wait until the job can do without it, and is never a full one.
+
+A host that was outvoted at every try may yet pass its diagnosis, and the script may be the cause.
+The host that takes its place tells which. If that one matches its twins, the first is quarantined.
+If the replica fails on other hosts too, the first is cleared.
 """
 
 from collections.abc import Iterator
@@ -12,8 +16,10 @@ from firstfault.attribution.rules import attribute
 from firstfault.attribution.verdict import Verdict
 from firstfault.effects import Now
 from firstfault.evidence.comparisons import Lost
-from firstfault.observe.comparisons import lost_comparisons
+from firstfault.incident import Incident
+from firstfault.observe.comparisons import lost_comparisons, unverified
 from firstfault.observe.roster import Roster
+from firstfault.pool.breaker import Breaker
 from firstfault.records import Plan, Record
 from firstfault.recovery.laggards import LOST_ITS_PLACE
 from firstfault.recovery.planner import Planner
@@ -35,7 +41,10 @@ class WrongNumbers:
         state, named = self._state, set[int]()
         for incident in state.laggards():
             verdict, number = incident.verdict, incident.number
-            if verdict.findings[0].trouble != "wrong" or incident.closing or incident.plan:
+            if verdict.findings[0].trouble != "wrong":
+                continue
+            if incident.closing or incident.plan:
+                yield self._settle(incident, now)
                 continue
             named |= state.replicas_on(verdict.hosts)
             if state.places.keys().isdisjoint(verdict.hosts):
@@ -45,6 +54,28 @@ class WrongNumbers:
         for lost in lost_comparisons(state, self._roster):
             if lost.replica not in named and lost.replica not in state.view.parked:
                 yield self._rule(lost, now)
+
+    def _settle(self, incident: Incident, now: Now) -> Record | None:
+        """For a host that was named alone, and has passed its diagnosis since."""
+        state, verdict, number = self._state, incident.verdict, incident.number
+        host, rank = verdict.hosts[0], verdict.ranks[0]
+        has_passed = any(each.incident == number for each in state.standings.of(host, "origin"))
+        if not (has_passed and incident.is_unconfirmed and verdict.outcome == "attributed"):
+            return None
+        replica = state.topology.replica(rank)
+        later = (each for each in state.unsettled.values() if each.number > number)
+        recurring = (f for each in later for f in each.verdict.findings if f.trouble == "recurring")
+        if any(replica in map(state.topology.replica, each.ranks) for each in recurring):
+            return records.Release((host,), automatic=True, incident=number)
+        successor = state.view.holder(state.job, state.topology.place(rank))
+        if successor == host or replica in state.replicas.unproven:
+            return None
+        if not self._roster.is_heard(successor, now.mono_s) or unverified(state, self._roster):
+            return None
+        reason = f"{successor} matches its twins in the same place"
+        breaker = Breaker(state.standings, state.job, now.wall_ns)
+        aside = {host: breaker.quarantine(host, f"{verdict.summary}, and {reason}", number)}
+        return records.Close((records.Closing(number, "confirmed", reason, aside),))
 
     def _rule(self, lost: Lost, now: Now) -> Record | None:
         state = self._state

@@ -22,7 +22,7 @@ _RAISED = re.compile(r"[\w.]*(?:Error|Exception)\w*: |what\(\): ")
 # The GPU's runtime speaks first in its own errors. A script's error that quotes one does not.
 _RAISED_BY_THE_RUNTIME = re.compile(
     r"(?:[\w.]*(?:Runtime|Accelerator|Backend|Cuda|Driver)Error|what\(\)): +"
-    r"(?:\[[^\]]*\] |[\w ]* terminated with exception: )*(?:CUDA|cuda|HIP|Triton|NCCL)"
+    r"(?:\[[^\]]*\] |[\w ]* terminated with exception: )*(?:CUDA|cuda|HIP|Triton|NCCL|self-test:)"
 )
 # Python prints one of these between an error and the one that a script raised over it.
 _CHAINED = ("was the direct cause of the following exception:", "another exception occurred:")

@@ -1,6 +1,7 @@
 """Certificates of a host's own records, and of figures that compare it with its twins."""
 
 from firstfault.attribution.verdict import (
+    FIRST_PROVISIONAL_RULES,
     Finding,
     Proof,
 )
@@ -10,17 +11,19 @@ from firstfault.evidence.events import LINK_ERROR
 from firstfault.evidence.laggards import Losses, Upsets
 from firstfault.job.topology import Topology
 
+_OF_A_SOUND_HOST = "a sound host could have left this evidence"
+
 
 def no_sound_host_could(finding: Finding, proof: Proof, evidence: Evidence) -> None:
     """A rank can print anything, and a sound GPU logs the loss of the one that it is linked to."""
     require(finding.outcome == "attributed", "it claims a fault, and does not say whose")
-    if proof.shape == "comparison":
-        return _is_isolated(finding, evidence)
+    if proof.shape == "comparison":  # older rules claimed a fault, and their verdicts are kept
+        return require(evidence.bundle.rules_version < FIRST_PROVISIONAL_RULES, _OF_A_SOUND_HOST)
     cited = list(map(evidence.event, proof.events))
     broken = {each.host for each in cited if each.is_fatal_record and each.kind != LINK_ERROR}
     notes = ((each.host, each.snapshot.noted) for each in cited if each.snapshot)
     broken.update(host for host, noted in notes if noted and noted.kind != LINK_ERROR)
-    require(broken.issuperset(finding.hosts), "a sound host could have left this evidence")
+    require(broken.issuperset(finding.hosts), _OF_A_SOUND_HOST)
 
 
 def check_record(finding: Finding, proof: Proof, evidence: Evidence) -> None:
@@ -64,9 +67,11 @@ def check_comparison(finding: Finding, proof: Proof, evidence: Evidence) -> None
     )
     twice = any(each.wrong_results > 1 for each in shown)
     require(twice or len({(each.step, each.batch) for each in shown}) > 1, "it has lost only once")
+    if finding.outcome == "attributed":
+        _is_isolated(evidence)
 
 
-def _is_isolated(finding: Finding, evidence: Evidence) -> None:
+def _is_isolated(evidence: Evidence) -> None:
     """Activations carry an error to every rank of a replica, so only its one host can be shown."""
     lost, topology = evidence.bundle.lost, Topology(evidence.job)
     ranks = topology.ranks_of(lost.replica) if lost else ()
@@ -76,4 +81,4 @@ def _is_isolated(finding: Finding, evidence: Evidence) -> None:
         right = [r for r in each.results if r.apart <= APART_TIMES * each.noise]
         is_outvoted = len(right) > 1 and any(r.rank != each.rank for r in right)
         wrong += each.wrong_results * (each.kind == "outvoted" and is_outvoted)
-    require(wrong > 1, "a sound host could have left this evidence")
+    require(wrong > 1, "it has not been outvoted twice")
