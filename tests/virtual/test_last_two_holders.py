@@ -1,0 +1,49 @@
+"""The only two replicas that hold the state enter different operations, beside a joiner."""
+
+import pytest
+from msgspec.structs import replace
+
+from firstfault.sim.checker.run import Run
+from firstfault.sim.checker.verdicts import convictions
+from firstfault.sim.rank.core import Rank
+from firstfault.sim.virtual.run import play
+from tests.virtual.scenes import fault, scene
+from tests.virtual.test_same_evidence import seen_by_agents
+
+
+def disagreeing(culprit):
+    crash = fault("rank_crash", "h1", id="crash", at_s=6.1)
+    wrong = fault("collective_mismatch", culprit, on="plan", of="crash")
+    job, timing = {"tp": 1, "pp": 1, "dp": 3, "spares": 4}, {"step_s": 2.0, "resync_s": 5.0}
+    return scene(crash, wrong, job=job, timing=timing, policy={"sit_out": False}, duration_s=40)
+
+
+@pytest.fixture
+def h0_is_in_a_new_operation(monkeypatch):
+    """Either it has strayed, or the script has one there and h2 has skipped it."""
+    plain = Rank.progress
+
+    def progress(rank, *given):
+        at = plain(rank, *given)
+        if at.epoch != 1 or not at.pending or at.pending[0].channel[:3] != "dp@":
+            return at
+        is_new = rank._process.sender.rank == 0
+        op = replace(at.pending[0], name="all_gather" if is_new else "all_reduce")
+        return replace(at, pending=(op,), familiar=not is_new)
+
+    monkeypatch.setattr(Rank, "progress", progress)
+
+
+@pytest.mark.usefixtures("h0_is_in_a_new_operation")
+def test_nothing_says_which_may_train_on_so_both_restart_and_a_diagnosis_finds_the_culprit():
+    seen = []
+    for culprit in ("h0", "h2"):
+        scenario = disagreeing(culprit)
+        run = Run(scenario, play(scenario).observer.history)
+        last = run.judgements[-1]
+        assert (last.verdict.outcome, last.verdict.hosts) == ("ambiguous", ("h0", "h2"))
+        assert [plan.scope for _, plan in run.plans] == ["partial", "full"]
+        assert {host for _, host in convictions(run)} == {culprit}
+        just_before_s = run.zero_s + last.at_s - 0.01
+        seen.append(seen_by_agents(scenario, lambda w, s=just_before_s: w.scheduler.now_s > s))
+    assert seen[0] == seen[1]
