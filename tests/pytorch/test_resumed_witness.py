@@ -238,25 +238,27 @@ def test_a_step_after_an_automatic_loop_does_not_apply_its_last_gradient_again(j
         assert job(script, line, hosts=1).notes[0]["moves"] == moves
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DDP's own record cannot be set")
-def test_ddp_averages_a_head_that_only_steps_before_the_checkpoint_used(job):
+@pytest.mark.parametrize(("hosts", "totals"), [(1, (1, 2)), (2, (2,))], ids=["resumed", "repeated"])
+def test_ddp_averages_a_head_that_only_earlier_steps_of_a_sum_used(job, hosts, totals):
     script = """
         class Heads(torch.nn.ModuleList):
             def forward(self, x, at):
                 return self[at](x)
         heads = Heads([model, torch.nn.Linear(2, 1)])
         ddp = torch.nn.parallel.DistributedDataParallel(heads, find_unused_parameters=True)
-        job.track(ddp, optimizer)
+        firstfault.rank.numbers.review.PATROL_STEPS = 1  # so twins repeat every attempt
+        job.track(heads, optimizer)
         for step in job.steps(int(sys.argv[1]), manual=True):
             with step:
                 with torch.enable_grad() if step.number else ddp.no_sync():
-                    ddp(torch.ones(2) * job.rank, step.number).sum().backward()
+                    ddp(torch.ones(2) * (job.rank % 2), step.number).sum().backward()
+                    heads[1].bias.grad = torch.ones(1) * step.batch
                 step.reduce()
         note(gradient=model.weight.grad.max().item())
     """
-    for total in (1, 2):
-        done = job(script, total, hosts=1, flags=["--nproc-per-node=2", "--tp=2"])
-    assert [each["gradient"] for each in done.notes] == [0.5, 0.5]
+    for total in totals:
+        done = job(script, total, hosts=hosts, flags=["--nproc-per-node=2", "--tp=2"])
+    assert [each["gradient"] for each in done.notes] == [0.5] * 2 * hosts
 
 
 def test_an_optimizer_of_slices_that_are_no_leaves_trains_and_resumes(job):

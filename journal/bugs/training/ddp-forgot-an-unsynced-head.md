@@ -17,4 +17,9 @@ its ranks ended with different models, and the job exited 0.
 The second would end any loop that skips an update and clears at its top, if a head is then unused. That is likelier than this bug, and nothing
 takes a mark back. Refusing `no_sync` under that flag would end the many loops that set it and use every parameter.
 
-**Test.** `test_ddp_averages_a_head_that_only_steps_before_the_checkpoint_used`, an expected failure.
+**The fix, later.** Both attempts tried to repair DDP's record. But the result can be checked instead: after a pass that was to average,
+a carried gradient must be equal in all ranks. `state/unsynced.py` compares checksums of just those, and averages any that differ. It costs
+a loop with that flag one small all-reduce a step. A review proposed refusing such loops, which this makes needless.
+
+The bug needed no restart. Any attempt that is run again, as in a patrol, comes after DDP has wiped its record. The test is now
+`test_ddp_averages_a_head_that_only_earlier_steps_of_a_sum_used`, with both cases.

@@ -11,7 +11,7 @@ import torch
 # The entries are -1, 0 and 1, so with so few terms every sum is exact, even in bfloat16.
 TERMS = 128
 GPU_SIDE, CPU_SIDE = 2048, 64  # the first has a tile for each processor of a large GPU
-GPU_TYPES, CPU_TYPES = (torch.bfloat16, torch.float16, torch.float32), (torch.float32,)
+GPU_TYPES, CPU_TYPES = [torch.bfloat16, torch.float16, torch.float32], [torch.float32]
 
 
 class SelfTest:

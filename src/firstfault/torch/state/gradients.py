@@ -16,7 +16,7 @@ from contextlib import contextmanager
 import torch
 
 from firstfault.torch import skeleton
-from firstfault.torch.state import memory
+from firstfault.torch.state import memory, unsynced
 from firstfault.torch.state.calls import Cleared
 from firstfault.torch.transport.buckets import summed_as
 
@@ -96,6 +96,7 @@ class Gradients:
                 each.grad.firstfault_version = each.grad._version
 
     def note_passes(self) -> None:
+        unsynced.average({each for at, each in enumerate(self._parameters()) if at in self.marked})
         shelved, self._shelved = self._shelved, {}
         unset = {each: old for each, old in shelved.items() if each.grad is None}
         is_captured = len(unset) == len(shelved) and any(map(_is_written, unset.values()))

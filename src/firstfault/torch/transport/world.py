@@ -19,6 +19,7 @@ from firstfault.rank.watch.cpu import blocked
 from firstfault.rank.watch.tracker import Part
 from firstfault.torch.checks.same_data import SameData
 from firstfault.torch.refusal import RefusalError
+from firstfault.torch.state import unsynced
 from firstfault.torch.transport import nccl
 from firstfault.torch.transport.backends import TIMEOUT
 from firstfault.torch.transport.notes import Meet
@@ -50,6 +51,8 @@ class World:
         blocked(runtime.tracker, runtime.tracker.begin((part,)), self._form)
         intercept.install()
         _refuse_a_second_world(topology.shards)
+        if topology.shards > 1:
+            unsynced.watch()
         if runtime.job.dp > 1:
             SameData.watch(topology.shards)
 
