@@ -20,6 +20,7 @@ QUICK = ("gpu fatal", "fatal record from a monitor", "rank killed")
 SLOW = ("rank hung", "host frozen, then a zombie", "host dead")
 ZOMBIE_S = 3
 OUTLIVES_VERDICT_S = 10
+STALL_LIMIT_S = 50
 
 
 class Episodes:
@@ -177,9 +178,10 @@ def _hang(world: World, rank: Rank) -> Callable[[], None]:
 def _stall(world: World, rank: Rank) -> Callable[[], bool]:
     """Returns what waits for the plan, and says whether it came.
 
-    A plan may wait for the time-out. Where that is ten minutes, the stall ends after its verdict.
+    A plan may wait for the time-out. Where that is ten minutes, the stall ends after its verdict
+    and the stall limit.
     """
-    api, before = world.api, world.api.verdicts_read(rank.host)
+    api, before, began_s = world.api, world.api.verdicts_read(rank.host), time.time()
 
     def is_replaced() -> bool:
         return api.generation_of(rank.rank) > rank.generation
@@ -192,7 +194,7 @@ def _stall(world: World, rank: Rank) -> Callable[[], bool]:
             f"a verdict on {rank.host}, or a plan",
             lambda: is_replaced() or api.verdicts_read(rank.host) > before,
         )
-        until_s = time.time() + OUTLIVES_VERDICT_S
+        until_s = max(time.time(), began_s + STALL_LIMIT_S) + OUTLIVES_VERDICT_S
         world.wait("the stall to end", lambda: is_replaced() or time.time() > until_s)
         if not (replaced := is_replaced()):
             world.history.note("stall ended", **rank.fields())

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from math import inf
 
 from audit.checks.record import Entry, Record, recurring_ranks
-from audit.checks.timing import NOTED, STALLS, stall_limit_s
+from audit.checks.timing import NOTED, STALLS, least_s, stall_limit_s
 from audit.layout import replicas_at
 
 KILLED = "rank killed"
@@ -104,7 +104,7 @@ def replay(record: Record) -> Iterator[str]:
 
 def certificates(record: Record) -> Iterator[str]:
     """Whoever is named has an evidence chain, and a proof that the verifier accepts, over no less
-    than the job's limit. A verdict may come 5 s early, but then its plan may not."""
+    than the job's limit. A provisional verdict may come sooner, but then its plan may not."""
     for note in record.of("replay"):
         if note["code"] or note["error"]:
             yield f"incident {note['number']} does not pass `replay`: {note['error'].strip()}"
@@ -112,10 +112,10 @@ def certificates(record: Record) -> Iterator[str]:
         for finding in (f for f in ruling.record["verdict"]["findings"] if f["hosts"]):
             if not any(link["host"] in finding["hosts"] for link in finding["chain"]):
                 yield f"incident {number} names {finding['hosts']} with no chain that shows them"
-            least_s = min(stall_limit_s(record), 45 if finding.get("early") else 50)
+            limit_s = least_s(record, ruling.record["verdict"], finding)
             if not (proof := finding.get("proof")):
                 yield f"incident {number} names {finding['hosts']} with no proof"
-            elif finding["rule"] in TIMED and proof.get("window_s", 0) < least_s:
+            elif finding["rule"] in TIMED and proof.get("window_s", 0) < limit_s:
                 yield f"incident {number} proves only {proof.get('window_s', 0)} s"
     yield from _early_plans(record)
 
@@ -128,9 +128,9 @@ def _early_plans(record: Record) -> Iterator[str]:
             f.get("early") and f["rule"] in TIMED and f.get("proof") for _, f in found
         ):
             lasted_s = max(entry.at_s - at_s + f["proof"].get("window_s", 0) for at_s, f in found)
-            least_s, most_s = _stalled_s(record, rulings, entry.at_s)
+            fewest_s, most_s = _stalled_s(record, rulings, entry.at_s)
             lasted_s, limit_s = min(lasted_s, most_s), stall_limit_s(record)
-            if least_s < limit_s and lasted_s + HEARTBEAT_S < limit_s:
+            if fewest_s < limit_s and lasted_s + HEARTBEAT_S < limit_s:
                 yield f"epoch {entry.plan['epoch']} acts on a stall of only {lasted_s:.1f} s"
 
 

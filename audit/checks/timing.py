@@ -1,4 +1,4 @@
-"""A verdict comes within a minute but never before the stall limit, and its plan when it is due."""
+"""A verdict comes within a minute but never before its limit, and its plan when it is due."""
 
 from collections.abc import Iterator
 
@@ -12,10 +12,18 @@ MAX_STALL_LIMIT_S = 50.0
 CUT_S = 1.5
 STALLS = ("rank hung", "host frozen, then a zombie", "host dead")
 NOTED = "fatal record of another GPU"
+PROVISIONAL_S = {"outage": 3.0, "stop": 10.0}  # the least that a proof of each shape covers
 
 
 def stall_limit_s(record: Record) -> float:
     return min(record.job["timing"]["collective_timeout_s"], MAX_STALL_LIMIT_S)
+
+
+def least_s(record: Record, verdict: dict, finding: dict) -> float:
+    """How long the trouble that a finding names must have lasted."""
+    shape = (finding.get("proof") or {}).get("shape")
+    early_s = PROVISIONAL_S.get(shape) if verdict.get("provisional") else None
+    return min(stall_limit_s(record), early_s or MAX_STALL_LIMIT_S)
 
 
 def _has_a_cause(record: Record, plan: dict) -> bool:
@@ -25,6 +33,12 @@ def _has_a_cause(record: Record, plan: dict) -> bool:
         each.record["verdict"]["hosts"] or recurring_ranks(each.record["verdict"])
         for each in rulings
     )
+
+
+def _is_hidden_lead(fault: Note, verdict: dict) -> bool:
+    """A host that is frozen while another is named looks like one whose agent alone has stalled."""
+    leads = [lead["host"] for lead in verdict.get("leads", ())]
+    return fault["what"] in STALLS[1:] and bool(verdict.get("hosts")) and fault["target"] in leads
 
 
 def _answered_s(record: Record, fault: Note) -> float | None:
@@ -38,6 +52,7 @@ def _answered_s(record: Record, fault: Note) -> float | None:
     for entry in record.entries:
         named = fault["target"] in entry.record.get("verdict", {}).get("hosts", ())
         named |= is_a_note and fault["target"] in entry.record.get("noted", ())
+        named |= _is_hidden_lead(fault, entry.record.get("verdict", {}))
         replaced = stops and entry.plan and entry.plan["epoch"] > fault["generation"]
         replaced = replaced and _has_a_cause(record, entry.plan)
         if (named and entry.at_s > fault["at_s"]) or (
@@ -60,16 +75,20 @@ def deadline(record: Record) -> Iterator[str]:
 
 
 def patience(record: Record) -> Iterator[str]:
-    """Nobody is blamed for a stall under the limit, which runs from the last move.
+    """A stall under the limit, which runs from the last move, gets at most a provisional verdict.
 
     After an earlier fault the last move may be old, so only an episode's first fault is timed.
     """
     for number, ruling in record.incidents.items():
         timing, first = record.job["timing"], record.stopping_faults(ruling.at_s)[:1]
-        limit_s = stall_limit_s(record)
+        verdict, slack_s = ruling.record["verdict"], timing["step_s"] + CUT_S
+        limit_s = min(least_s(record, verdict, each) for each in verdict["findings"])
+        paged_s = [e.at_s for e in record.typed("Lasted") if number in e.record["incidents"]]
         for fault in (f for f in record.named_faults(ruling) if f in first and f["what"] in STALLS):
-            if (took_s := ruling.at_s - fault["at_s"]) < limit_s - timing["step_s"] - CUT_S:
+            if (took_s := ruling.at_s - fault["at_s"]) < limit_s - slack_s:
                 yield f"incident {number} blames {fault['target']} for a stall of {took_s:.1f} s"
+            if any(at_s - fault["at_s"] < stall_limit_s(record) - slack_s for at_s in paged_s):
+                yield f"incident {number} pages an operator before the stall limit"
 
 
 def promptness(record: Record) -> Iterator[str]:

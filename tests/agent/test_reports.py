@@ -162,7 +162,7 @@ def test_a_port_is_reported_down_at_each_threshold_and_up():
     driver.wait(65)
     driver.do("on_lines", [PORT_UP])
     downs = [snapshot.port_down_s for snapshot in driver.snapshots()]
-    assert downs == [0.0, pytest.approx(50), pytest.approx(60), None]
+    assert downs == [0.0, *map(pytest.approx, (3, 50, 60)), None]
     assert driver.snapshots()[-1].outage.kind == "port_down"
     assert driver.beat.healthy and not driver.faults()
 
@@ -197,7 +197,7 @@ def test_a_silent_target_is_probed_past_the_ask_and_its_age_runs_from_the_first_
     driver = Driver.training()
     driver.do("on_message", "c0", Ask(probe=("h1",)))
     driver.wait(61)
-    assert probes(driver) == [[("h1", "silent", age)] for age in (0.5, 50.0, 60.0)]
+    assert probes(driver) == [[("h1", "silent", age)] for age in (0.5, 3.0, 50.0, 60.0)]
 
 
 def test_results_are_reported_once_all_are_in_and_withdrawn_when_the_ask_lapses():

@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from firstfault.agent.core.contract import Count, Counters, NoInventory
+from firstfault.agent.core.stillness import PAST_S
 from firstfault.agent.shell import counters as reading
 from firstfault.agent.shell.counters import CounterReader, connections
 from firstfault.evidence.positions import Op, PortUse
@@ -84,7 +85,7 @@ def test_a_used_port_counts_again_if_a_group_that_has_not_gone_on_stalls(
     driver.block(0, pending=(Op({"dp": "dp@0:4:2", "pp": "pp@0>2"}[label], 21, "all_reduce"),))
     driver.wait(3)
     assert is_down(driver) == down
-    assert (driver.snapshots()[-1].port_down_s or 0) <= 3  # it is timed from the stall
+    assert (driver.snapshots()[-1].port_down_s or 0) <= 3 + PAST_S  # it is timed from the stall
 
 
 def test_losses_are_reported_unasked_as_they_begin_and_end():

@@ -16,7 +16,7 @@ import pytest
 from firstfault.agent.core.contract import NoInventory, Wait
 from firstfault.agent.shell.inventory import HostInventory
 from firstfault.agent.shell.stacks import stacks
-from firstfault.agent.shell.waits import WaitReader, _in_the_kernel
+from firstfault.agent.shell.waits import MIN_READINGS, WaitReader, _in_the_kernel
 from firstfault.evidence.positions import NOT_YET_READ
 from firstfault.wire.messages import Ask
 from tests.agent.driver import Driver
@@ -117,6 +117,45 @@ def test_a_rank_is_seen_behind_its_shell(tmp_path):
 def test_what_could_be_a_hung_device_clears_nobody(tmp_path, statement):
     with blocked_in(statement, tmp_path) as rank:
         assert {WaitReader(rank.pid).read().on for _ in range(3)} == {"unknown"}
+
+
+DEAD_CHILD = "import multiprocessing as m; q = m.Queue(); m.Process(target=int).start()\n"
+LIVE_CHILD = DEAD_CHILD.replace("int", "time.sleep, args=(600,)")
+THREAD = "(t := threading.Thread(target=time.sleep, args=(600,))).start(); t.join()"
+RETRIES = "while True:\n  try: q.get(timeout=0.05)\n  except queue.Empty: pass"
+
+
+@pytest.mark.parametrize(
+    ("statement", "on", "manner"),
+    [
+        ("while True: pass", "unknown", "spins"),
+        ("while not os.path.exists('/none'): time.sleep(0.05)", "unknown", "polls"),
+        ("import asyncio; asyncio.run(asyncio.sleep(600))", "thread", "polls"),
+        (THREAD, "thread", "joins"),
+        ("time.sleep(600)", "unknown", ""),
+        (DEAD_CHILD + "q.get()", "thread", ""),
+        (DEAD_CHILD + RETRIES, "thread", ""),
+        (LIVE_CHILD + "q.get()", "file", ""),
+    ],
+    ids=["spin", "poll", "loop", "join", "sleep", "dead child", "polls a dead child", "live child"],
+)
+def test_a_rank_that_spins_or_polls_is_told_from_one_that_sleeps(tmp_path, statement, on, manner):
+    def seen():
+        readings.append(wait := reader.read())
+        return len(readings) > 2 * MIN_READINGS and (wait.on, wait.manner) == (on, manner)
+
+    with blocked_in(statement, tmp_path) as rank:
+        reader, readings = WaitReader(rank.pid), []
+        assert until(seen)
+
+
+def test_a_script_that_trains_in_a_thread_is_not_excused_for_joining_it():
+    driver = Driver.training(inventory=(kernel := Sees()))
+    kernel.seen = Wait("thread", manner="joins")
+    driver.block(0, pending=())
+    driver.block(1, pending=(), in_thread=True)
+    driver.wait(3)
+    assert [at.polls for at in driver.snapshots()[-1].positions] == [True, False]
 
 
 def test_the_stack_of_a_stopped_process_is_read_for_each_stillness(tmp_path):
@@ -240,7 +279,6 @@ def test_a_wait_for_a_file_is_seen_without_leave_to_read_the_call(tmp_path, monk
         assert until(lambda: WaitReader(rank.pid).read().on == "file")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a main thread that spins may work")
 def test_a_main_thread_that_spins_beside_one_that_communicates_is_reported_within_a_minute():
     driver = Driver.training(inventory=(kernel := Sees()))
     kernel.seen = Wait("device")

@@ -6,7 +6,8 @@ from msgspec.structs import replace
 from firstfault.attribution.rules import examine
 from firstfault.evidence.events import Fault
 from firstfault.evidence.positions import NOT_YET_READ, UNWATCHED_S, NotedRecord, Resending
-from tests.attribution.scene import LONG, Scene, dp
+from firstfault.job.spec import Job
+from tests.attribution.scene import LONG, Scene, dp, recv
 
 NOTED = NotedRecord("gpu_off_bus", "Xid 79")
 
@@ -172,12 +173,12 @@ def test_a_rank_is_not_named_before_its_new_agent_has_read_what_it_waits_for(nam
     assert scene.answer() == answer
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_a_rank_that_polls_for_a_file_is_not_named():
     scene = Scene()
     edit_positions(scene, scene.report(2, enqueued=2), {"polls": True})
     scene.others_wait_on_rank_2()
-    assert scene.verdict().hosts == ()
+    verdict = scene.verdict()
+    assert (verdict.hosts, [each.host for each in verdict.leads]) == ((), ["h2"])
 
 
 @pytest.mark.parametrize(
@@ -191,3 +192,45 @@ def test_a_hang_under_an_unchanged_script_is_named_before_its_peers_time_out(hun
     edit_positions(scene, scene.report(2, enqueued=2, still_s=60), hung | {"dormant": True})
     scene.others_wait_on_rank_2(still_s=60)
     assert scene.answer() == ("attributed", "h2")
+
+
+@pytest.mark.parametrize("elastic", [True, False])
+@pytest.mark.parametrize(("suspended", "is_named"), [(True, True), (False, False)])
+def test_a_suspended_rank_is_named_after_ten_seconds_and_one_that_sleeps_is_not(
+    elastic, suspended, is_named
+):
+    scene = Scene(timeout_s=600)
+    scene.job = replace(scene.job, elastic=elastic)
+    scene.report(2, enqueued=2, still_s=10.1, suspended=suspended)
+    scene.others_wait_on_rank_2(still_s=10)
+    verdict = scene.verdict()
+    assert (verdict.hosts, verdict.provisional) == (("h2",), True) if is_named else not verdict
+
+
+def test_a_verdict_lists_a_host_that_may_have_frozen_behind_its_root_as_a_lead():
+    scene = Scene()
+    scene.report(2, enqueued=2)
+    scene.report(3, recv(2, 3), enqueued=1)
+    for rank in (0, 4, 1):
+        scene.report(rank, dp(rank % 2))
+    scene.silence(5, kernel_answers=True)
+    verdict = scene.verdict()
+    assert (verdict.hosts, [each.host for each in verdict.leads]) == (("h2",), ["h5"])
+
+
+def test_no_switch_is_named_unless_the_site_has_said_how_large_its_racks_are():
+    scene = Scene()
+    scene.silence(2), scene.silence(3)
+    for rank in (0, 4, 1, 5):
+        scene.report(rank, dp(rank % 2), probes=dict.fromkeys(("h2", "h3"), ("silent", 6.1)))
+    assert scene.verdict().switches == ("rack1",)
+    scene.job = replace(scene.job, hosts_per_rack=Job(hosts=()).hosts_per_rack)
+    assert (scene.verdict().hosts, scene.verdict().switches) == (("h2", "h3"), ())
+
+
+def test_a_chain_does_not_say_that_a_rank_waits_for_one_that_nobody_has_seen():
+    scene = Scene()
+    scene.silence(2)
+    scene.others_wait_on_rank_2(probes={"h2": ("silent", 6.1)})
+    waits = [x for x in scene.verdict().findings[0].chain if x.on_host == "h2" and x.op]
+    assert waits and all(x.on_rank is None and "not been seen" in x.text for x in waits)

@@ -109,6 +109,13 @@ LIES = {
     "certificates: with no proof": lambda d: d.finding(proof=None),
     "certificates: with no chain": lambda d: d.finding(chain=[{"host": "h1"}]),
     "certificates: only 9.9 s": lambda d: d.finding(rule="hang", proof={"window_s": 9.9}),
+    "certificates: only 9.8 s": lambda d: (
+        d.entry(2)["record"]["verdict"].update(provisional=True),
+        d.finding(rule="hang", proof={"shape": "stop", "window_s": 9.8}),
+    ),
+    "certificates: only 3.5 s": lambda d: d.finding(
+        rule="silent_host", early=True, proof={"shape": "outage", "window_s": 3.5}
+    ),
     "certificates: acts on a stall of only 45": lambda d: (
         d.entry(0)["record"]["job"]["timing"].update(collective_timeout_s=600),
         d.finding(rule="hang", early=True, proof={"window_s": 45.0}),
@@ -187,6 +194,11 @@ LIES = {
     "deadline: at 10.000 was never answered": lambda d: (
         d.entry(2)["record"]["verdict"].update(hosts=[]),
         d.record(4, "Pause"),
+    ),
+    "patience: pages an operator": lambda d: (
+        d.entry(0)["record"]["job"]["timing"].update(collective_timeout_s=600),
+        d.change("failure", what="rank hung"),
+        d.record(3, "Lasted", incidents=[1]),
     ),
     "patience: stall of 1.0 s": lambda d: d.change("failure", what="rank hung"),
     "promptness: no plan": lambda d: d.entry(2)["record"].update(plan=None),

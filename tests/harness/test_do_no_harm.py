@@ -144,7 +144,8 @@ def test_a_status_that_never_changes(condition, monkeypatch):
 
 
 def test_a_verdict_that_takes_over_a_minute():
-    scenario = scene(fault("gpu_hang", "h3", at_s=12), job=SMALL, timing=REAL, duration_s=100)
+    job = SMALL | {"elastic": False}  # whose hang is named only at the stall limit
+    scenario = scene(fault("gpu_hang", "h3", at_s=12), job=job, timing=REAL, duration_s=100)
     history = run(scenario)
     assert not list(late_verdicts(Run(scenario, history)))
     sooner = [replace(e, at_s=e.at_s - 12.5) if isinstance(e, seen.Fired) else e for e in history]

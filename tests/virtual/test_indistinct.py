@@ -4,6 +4,7 @@ from functools import cache
 
 import pytest
 
+from firstfault.agent.core.traffic import Traffic
 from firstfault.sim.checker.run import Run
 from firstfault.sim.physical.physics import Physics
 from firstfault.sim.virtual.host import Kernel
@@ -28,6 +29,12 @@ def probes_pass(monkeypatch):
 
 
 def test_a_path_that_drops_only_the_jobs_traffic_has_both_ends_named(probes_pass):
+    scenario = scene(fault("path_blackhole", "h0", "h1", one_way=True), job={"dp": 1})
+    assert answers(scenario)[0] == ("ambiguous", "h0", "h1")
+
+
+def test_a_dead_path_that_no_probe_or_counter_shows_has_both_ends_named(probes_pass, monkeypatch):
+    monkeypatch.setattr(Traffic, "look", lambda *_: None)
     scenario = scene(fault("path_blackhole", "h0", "h1", one_way=True), job={"dp": 1})
     assert answers(scenario)[0] == ("ambiguous", "h0", "h1")
 

@@ -182,7 +182,6 @@ def test_time_for_which_every_machine_stood_still_is_all_that_delays_a_verdict()
     assert verdict.hosts == ["h3"] and verdict.after_s <= 60 + 52
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_and_none_that_names_nobody_comes_first():
     assert len(verdicts_after_all_stood_still()) == 1
 

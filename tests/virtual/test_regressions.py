@@ -11,7 +11,7 @@ from firstfault.recovery import retries
 from firstfault.sim.checker.deadline import DEADLINE_S, delays_s
 from firstfault.sim.checker.run import Run
 from firstfault.sim.checker.stops import only_the_stopped_are_dropped
-from firstfault.sim.fuzz.trial import score
+from firstfault.sim.fuzz.trial import score, trial
 from firstfault.sim.scenario import Scenario
 from firstfault.sim.virtual.run import run
 from tests.virtual.scenes import fault, outcome_of, scene
@@ -108,6 +108,14 @@ def test_a_drawn_run_that_once_failed(path, monkeypatch):
         assert first_s - late.at_s <= DEADLINE_S + first_pass_s  # its stall has some verdict
         pytest.xfail("a known issue")
     assert result.violations == []
+
+
+@pytest.mark.parametrize(
+    ("mode", "seed"),
+    [("everything", 12500298), ("everything", 12500320), ("attribution", 12400780)],
+)
+def test_a_seed_that_once_failed(mode, seed):
+    assert not trial(mode, seed).violations
 
 
 def test_a_suspicion_that_comes_to_nothing_does_not_keep_a_replica_out_for_ever(monkeypatch):

@@ -174,9 +174,8 @@ def test_nor_between_a_hang_behind_a_storage_stall_and_a_wait_that_is_not_shown(
 
     stall = fault("common_cause", "all", mode="storage_stall", at_s=2.4)
     tables = {"job": FLAT | {"dp": 3}, "timing": STEPS, "duration_s": 73}
-    hung = seen_by_agents(scene(stall, hang("h1", 12), **tables))
     monkeypatch.setattr(Rank, "progress", unshown)
-    assert hung == seen_by_agents(scene(stall, **tables))
+    look_alike([stall], [hang("h1", 12)], [], tables)
 
 
 def test_nor_between_a_dead_port_with_no_counters_and_an_unused_one_beside_a_cut(monkeypatch):

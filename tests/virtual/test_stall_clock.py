@@ -1,4 +1,4 @@
-"""Every stall has a verdict by 50 s, and no plan comes sooner for it."""
+"""Every stall of 50 s has a verdict, and no plan comes sooner for it."""
 
 import pytest
 
@@ -32,8 +32,11 @@ def test_a_root_is_named_by_fifty_seconds_and_swapped_no_sooner_than_the_stall_l
 @pytest.mark.parametrize("elastic", [True, False])
 def test_a_hang_whose_host_then_dies_is_one_stall(elastic):
     faults = fault("gpu_hang", "h3", at_s=5.0), fault("host_crash", "h3", at_s=40.0)
-    (verdict,) = play(*faults, duration_s=100, elastic=elastic).verdicts
-    assert verdict.hosts == ["h3"] and verdict.at_s <= 5 + 50
+    first, *later = play(*faults, duration_s=100, elastic=elastic).verdicts
+    assert first.hosts == ["h3"] and first.at_s <= (5 + 15 if elastic else 40 + 6)
+    # One that was named for its hang is named again once it is shown to be gone.
+    assert [each.hosts for each in later] == [["h3"]] * elastic
+    assert not later or first.closed == "replaced"
 
 
 def test_a_stop_that_ends_between_its_verdict_and_the_stall_limit_costs_nothing():
@@ -62,9 +65,6 @@ def test_a_fixed_batch_of_waits_for_a_file_names_nobody(seed):
 
 @pytest.mark.parametrize("crashed", [(), ("h0",), ("h3",)])
 def test_the_checker_catches_a_plan_that_an_early_verdict_brought_forward(monkeypatch, crashed):
-    monkeypatch.setattr("firstfault.attribution.stall_clock.DEADLINE_S", 20.0)
-    monkeypatch.setattr("firstfault.attribution.facts.HURRIED_LIMIT_S", 15.0)
-    monkeypatch.setattr("firstfault.attribution.verifier.HURRIED_LIMIT_S", 15.0)
     monkeypatch.setattr(Holds, "is_early", lambda *_: False)
     hang_s = 45.0 if crashed else 5.0  # an earlier fault, long mended, excuses nothing
     crashes = (fault("rank_crash", host) for host in crashed)
@@ -74,9 +74,8 @@ def test_the_checker_catches_a_plan_that_an_early_verdict_brought_forward(monkey
 
 
 def test_the_checker_catches_an_early_verdict_on_a_rank_that_had_only_just_stopped(monkeypatch):
-    monkeypatch.setattr("firstfault.attribution.stall_clock.DEADLINE_S", 5.0)
-    monkeypatch.setattr("firstfault.attribution.facts.HURRIED_LIMIT_S", 2.0)
-    monkeypatch.setattr("firstfault.attribution.verifier.HURRIED_LIMIT_S", 2.0)
+    monkeypatch.setattr("firstfault.attribution.facts.MIN_STOP_S", 2.0)
+    monkeypatch.setitem(verifier._EARLY_LIMITS_S, "stop", 2.0)
     hang = fault("gpu_hang", "h3", at_s=5.0, for_s=7.0)
     outcome = outcome_of(scene(hang, job=JOB, timing=REAL, duration_s=16))
     assert any("blames h3" in text for text in outcome.violations)

@@ -7,7 +7,6 @@ from pathlib import Path
 import pytest
 
 from firstfault.agent.core.agent import Agent
-from firstfault.attribution.bundle import DEADLINE_S
 from firstfault.job.spec import MAX_STALL_LIMIT_S
 from firstfault.sim.virtual.ground import Cores
 from firstfault.sim.virtual.run import digest, run
@@ -54,9 +53,8 @@ def hang_under_a_long_time_out(duration_s, **job):
 
 def test_a_hung_replica_is_swapped_at_the_stall_limit_while_spares_are_idle():
     verdict, plan = hang_under_a_long_time_out(90)
-    assert (
-        plan.scope == "partial" and plan.at_s - verdict.at_s < 0.1 + MAX_STALL_LIMIT_S - DEADLINE_S
-    )
+    assert plan.scope == "partial" and verdict.at_s <= 1 + 15  # it hung at 1 s
+    assert 1 + MAX_STALL_LIMIT_S - 1 < plan.at_s < 1 + MAX_STALL_LIMIT_S + 0.6  # from its last move
 
 
 def test_a_plan_that_rolls_back_waits_for_the_time_out_but_the_verdict_does_not():

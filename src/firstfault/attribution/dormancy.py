@@ -24,13 +24,15 @@ def dormant_ranks(case: Case) -> Results:
     control = (controls.twin_ahead(at) if is_elastic else None) or _waiter(case, at)
     if not (control or (is_elastic and facts.bundle.has_finishes)):
         return
-    text = f"rank {at.rank} has neither moved nor run for {still_s:.1f} s, and waits on nobody"
+    spins = at.spins or at.blocked_on == "device"
+    how, what = ("not moved", "moving") if spins else ("neither moved nor run", "running")
+    text = f"rank {at.rank} has {how} for {still_s:.1f} s, and waits on nobody"
     events, witness = facts.cite(host), facts.witness(control) if control else None
     absence = Link("absence", host, text, events, at.rank)
     yield Draft(
         rule="hang",
         trouble="starting",
-        summary=f"{name_ranks(ranks)} on {host} stopped running, in the script's own code",
+        summary=f"{name_ranks(ranks)} on {host} stopped {what}, in the script's own code",
         hosts=(host,),
         ranks=tuple(ranks),
         proof=Proof("dormant", still_s, MAX_STALL_LIMIT_S, events, control=witness),

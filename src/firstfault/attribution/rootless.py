@@ -4,15 +4,19 @@ from collections.abc import Iterator, Sequence
 
 from firstfault.attribution.bundle import rules_out_a_cut
 from firstfault.attribution.case import MAX_AMBIGUOUS_HOSTS, Case, name_hosts
+from firstfault.attribution.earlier import answers
 from firstfault.attribution.facts import TRAINING
 from firstfault.attribution.results import NOBODY, Draft, Lead, Need, Results
 from firstfault.attribution.verdict import FIRST_CLAIMING_RULES, Link
+from firstfault.job.spec import MAX_STALL_LIMIT_S
 
 MAX_ASKED_HOSTS = 128  # when more have not reported, their reports are merely late
 MIN_SHARING_REPLICAS = 3
 LOST = ("crashed", "failed", "terminated")  # an unchanged script cannot go on without such a rank
 PATIENCE_TIMEOUTS = 3  # how long the job may be stuck before it is given up on without a root
 MAX_WAIT_S = 55.0  # or this long, if a time-out has passed or a rank is lost
+PROOF_LAG_S = 5.0  # a proof's clock may start this much later than its stall's
+LAST_DEADLINE_S = 57.0  # however near a proof is
 
 
 def failed_job(case: Case) -> Results:
@@ -101,15 +105,18 @@ def _may_back_off(case: Case) -> bool:
     )
 
 
-def overdue(case: Case, circles: set[int]) -> Iterator[Draft]:
+def overdue(case: Case) -> Iterator[Draft]:
     """For the stalls that have come to their deadline with nothing proved, and not just ended.
 
     Replicas that are held up out of the view in numbers share one verdict, with the first of them.
     """
-    bundle, leads = case.facts.bundle, case.leads_by_circle()
-    # A report counts for nothing while its successor is on its way, so one look may lack it.
-    in_sight = {c for c in leads if any(lead.is_all_but_proved for lead in leads[c])}
-    circles = circles - (set(bundle.proving) - in_sight)
+    bundle = case.facts.bundle
+    leads = case.leads_by_circle() if bundle.overdue_s else {}
+    circles = {
+        circle
+        for circle in bundle.overdue_s
+        if not (answers(case.facts, circle) or _awaits_a_proof(case, circle, leads.get(circle, [])))
+    }
     # The end of a dead path that trains on is still a lead, though that path has had its verdict.
     answered = [set(each.hosts) for each in bundle.ruled if each.hosts]
     is_open = any(set(lead.hosts) not in answered for lead in leads.get(TRAINING, ()))
@@ -128,6 +135,16 @@ def overdue(case: Case, circles: set[int]) -> Iterator[Draft]:
     for circle in due:
         who = f"replica {circle} has"
         yield _held_up(who, bundle.overdue_s[circle], leads[circle], len(case.facts.places))
+
+
+def _awaits_a_proof(case: Case, circle: int, leads: Sequence[Lead]) -> bool:
+    """Whether a proof is a moment away, which would make this verdict a needless first one."""
+    facts, age_s = case.facts, case.facts.bundle.overdue_s[circle]
+    # A report counts for nothing while its successor is on its way, so one look may lack it.
+    is_hidden = circle in facts.bundle.proving and not any(x.is_all_but_proved for x in leads)
+    proved_by_s = MAX_STALL_LIMIT_S + 2 * facts.timing.settle_s
+    is_near = any(age_s - PROOF_LAG_S <= lead.lasted_s < proved_by_s for lead in leads)
+    return age_s < LAST_DEADLINE_S and (is_hidden or is_near)
 
 
 def _has_begun(case: Case) -> bool:

@@ -79,7 +79,7 @@ class ShapeTable(Table):
     groups: Annotated[tuple[Annotated[tuple[int, ...], FailFast()], ...], FailFast()] = ()
     layout: Layout = _JOB.layout
     ranks_per_host: Count = _JOB.ranks_per_host
-    hosts_per_rack: Count = _JOB.hosts_per_rack
+    hosts_per_rack: Count | None = _JOB.hosts_per_rack
     min_replicas: Count = _JOB.min_replicas
 
     @property

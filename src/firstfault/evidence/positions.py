@@ -28,7 +28,7 @@ BlockedOn = Literal[
     "file",  # a read, write, open or lock of a file or pipe
     "store",  # a key of the job's key-value store
     "loader",  # its data loader's workers
-    "thread",  # a lock, queue or thread of its own process
+    "thread",  # a lock, queue, thread or child of its own process
     "unknown",  # it computes or sleeps, or the host could not look
 ]
 NOT_YET_READ = "not yet read"  # the name of an unknown wait, while the first look is under way
@@ -89,15 +89,18 @@ class Position(Struct, frozen=True, array_like=True, gc=False):
     failed_after_s: float = 0.0  # how long it had been still when it was seen to give up
     suspended: bool = False  # the kernel is not running it, so it is neither working nor waiting
     woken: Pause | None = None  # the latest time that it was suspended, once that has ended
-    in_thread: bool = False  # its oldest pending operation is that of a second thread of the script
+    in_thread: bool = False  # a second thread began its oldest pending operation, or its last move
     blocked_on: BlockedOn = "unknown"  # looked for only once it is stalled with nothing pending
     blocked_name: str = ""  # the path or the key, where there is one
     # Since its main thread moved, if that waits for no operation or thread, and others move.
     main_still_s: float = 0.0
     exiting: bool = False  # it has `crashed` by an exception, and its process has yet to end
     # Its main thread has not run for the stall limit, behind an undeclared allowance or a thread.
+    # Behind a thread, it may also have spun for so long.
     dormant: bool = False
-    polls: bool = False  # its main thread keeps waking, though it makes no move
+    # Its main thread sleeps and wakes, runs an event loop or joins a thread, for who knows what.
+    polls: bool = False
+    spins: bool = False  # its main thread runs without a break, and makes no move
 
 
 class Probe(Struct, frozen=True, array_like=True, gc=False):
@@ -165,3 +168,4 @@ class Snapshot(Struct, frozen=True, array_like=True, gc=False):
     raised: dict[int, str] = {}
     ports: tuple[PortUse, ...] = ()  # those that are down or losing packets
     resending: tuple[Resending, ...] = ()
+    has_unseen_flows: bool = False  # `resending` would not show that one is dropped, as over RDMA

@@ -39,10 +39,6 @@ class Topology:
     def place(self, rank: int) -> int:
         return rank // self.job.ranks_per_host
 
-    def rack(self, place: int) -> int:
-        """The rack of the host that started in this place."""
-        return place // self.job.hosts_per_rack
-
     def ranks_at(self, place: int) -> range:
         first = place * self.job.ranks_per_host
         return range(first, min(first + self.job.ranks_per_host, self.job.ranks))

@@ -62,6 +62,7 @@ class JobTable(ShapeTable):
     tp: int = Field(default=2, ge=1)
     pp: int = Field(default=2, ge=1)
     dp: int = Field(default=4, ge=1)
+    hosts_per_rack: int = Field(default=16, ge=1)
     hosts: int | None = Field(default=None, ge=1)  # the shape decides it; given, it is checked
     coordinators: int = Field(default=3, ge=1, le=9)
     spares: int = Field(default=2, ge=0, le=MAX_SPARES)

@@ -45,6 +45,10 @@ Board = Callable[[int, int], Progress | None]
 Use = Literal["used", "unused", "unknown"]  # by this host's ranks
 
 
+# How a main thread passes the time: "" if it sleeps in one call, or nothing shows.
+Manner = Literal["", "spins", "polls", "joins"]
+
+
 class Wait(Struct, frozen=True):
     """What a rank that holds still is seen to wait on."""
 
@@ -52,6 +56,7 @@ class Wait(Struct, frozen=True):
     name: str = ""
     stack: tuple[str, ...] = ()  # innermost frame first
     unwoken_s: float = 0.0  # since it last ran, if it waits for nothing that could explain that
+    manner: Manner = ""
 
 
 class Count(Struct, frozen=True, gc=False):
@@ -68,6 +73,7 @@ class Counters(Struct, frozen=True, gc=False):
     ports: dict[str, Count]
     aliases: dict[str, str]  # a port's other names
     peers: dict[str, Count]  # by host; one to which nothing was sent again may be left out
+    rdma_bytes: int = 0  # through all ports. `peers` does not count those
 
     def port(self, name: str) -> Count | None:
         return self.ports.get(self.aliases.get(name, name))

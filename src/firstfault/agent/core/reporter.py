@@ -294,6 +294,7 @@ class Reporter:
             raised=self._raised(),
             ports=self._ports.uses(self._traffic, now_s),
             resending=self._traffic.resending[:MAX_RESENDING],
+            has_unseen_flows=self._traffic.has_unseen_flows,
         )
 
     def _look_at_waits(self, now_s: float) -> bool:
@@ -311,7 +312,8 @@ class Reporter:
             elif at.blocked_on != "unknown":
                 seen = Wait(at.blocked_on, at.blocked_name, seen.stack)
             process.wait = seen
-            is_news |= (process in idle or now_s < self._watched_until_s) and seen.on != before.on
+            has_changed = (seen.on, seen.manner) != (before.on, before.manner)
+            is_news |= has_changed and (process in idle or now_s < self._watched_until_s)
         return is_news
 
     def _may_yet_be_judged(self, process: Process, now_s: float) -> bool:
@@ -326,7 +328,10 @@ class Reporter:
 
     def _is_dormant(self, process: Process, now_s: float) -> bool:
         at = process.progress
-        if process.wait.unwoken_s < DORMANT_S or at.is_declared or at.awaits or process.stall:
+        # One that spins waits for no other thread, though within an allowance it may be at work.
+        spins = not at.allowed_s and (process.wait.on == "device" or process.wait.manner == "spins")
+        is_asleep = process.wait.unwoken_s >= DORMANT_S
+        if not (is_asleep or spins) or at.is_declared or at.awaits or process.stall:
             return False
         excused_s = self._stillness.still_s(process, now_s) if at.allowed_s else 0.0
         return max(excused_s, self._stillness.main_still_s(process, now_s)) >= MAX_STALL_LIMIT_S

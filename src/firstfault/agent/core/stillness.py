@@ -232,7 +232,8 @@ class Stillness:
         at, rhythm = process.progress, self._rhythm(process, now_s)
         still_s = self.still_s(process, now_s)
         wait, woken = process.wait, None
-        polls = wait.on == "unknown" and bool(wait.stack) and wait.unwoken_s < still_s / 4
+        # A script that trains in a thread joins it for good.
+        polls = wait.manner == "polls" or (wait.manner == "joins" and not at.in_thread)
         if process.suspension:
             lasted_s, ended_at_s = process.suspension
             woken = Pause(0, 0, lasted_s, ago_s=now_s - ended_at_s)
@@ -246,7 +247,7 @@ class Stillness:
             at.warming_up, process.loaded_s, process.failed_after_s, at.suspended, woken,
             at.in_thread, process.wait.on, process.wait.name,
             self.main_still_s(process, now_s), process.has_raised and not process.ended,
-            process.is_dormant, polls,
+            process.is_dormant, polls, wait.manner == "spins",
         )  # fmt: skip
 
 

@@ -41,6 +41,14 @@ class Traffic:
             (*self.lossy_ports, *(each.host for each in self.resending if each.resent))
         )
 
+    @property
+    def has_unseen_flows(self) -> bool:
+        """Whether a flow to one peer could be dropped with no counter to show it, as over RDMA."""
+        if self._first is None:
+            return True
+        first, latest = self._first, self._window[-1]
+        return latest.rdma_bytes - first.rdma_bytes > _chatter(first, latest)
+
     def use(self, port: str) -> Use:
         if self._first is None:
             return "unknown"
@@ -48,8 +56,7 @@ class Traffic:
         before, now = first.port(port), latest.port(port)
         if before is None or now is None or now.bytes < before.bytes:  # or its driver was reloaded
             return "unknown"
-        chatter = CHATTER_BYTES + CHATTER_BYTES_PER_S * (latest.at_s - first.at_s)
-        if now.bytes - before.bytes > chatter:
+        if now.bytes - before.bytes > _chatter(first, latest):
             return "used"
         is_shown = self._through_at_s is not None and latest.at_s >= self._through_at_s
         return "unused" if is_shown else "unknown"
@@ -95,3 +102,7 @@ class Traffic:
             for host, now in sorted(latest.peers.items())
         )
         self.resending = tuple(each for each in peers if each.resent or each.stuck_s)
+
+
+def _chatter(first: Counters, latest: Counters) -> float:
+    return CHATTER_BYTES + CHATTER_BYTES_PER_S * (latest.at_s - first.at_s)

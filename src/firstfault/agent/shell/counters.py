@@ -59,7 +59,9 @@ class CounterReader:
         with self._lock:
             if (at_s := time.monotonic()) >= self._due_at_s:
                 used_s = time.thread_time()
-                self._latest = Counters(at_s, *_ports(self._root), self._peers())
+                self._latest = Counters(
+                    at_s, *_ports(self._root), self._peers(), _rdma_bytes(self._root)
+                )
                 self._due_at_s = at_s + (time.thread_time() - used_s) / CORE_SHARE
             latest = self._latest
         named = ((host_at(address), count) for address, count in latest.peers.items())
@@ -135,6 +137,11 @@ def _ports(root: Path) -> tuple[dict[str, Count], dict[str, str]]:
             ports[parts[0][0]] = _sum(counts)
             aliases |= dict.fromkeys((address, *(name for name, _ in parts)), parts[0][0])
     return ports, aliases
+
+
+def _rdma_bytes(root: Path) -> int:
+    counts = (_or_none(_rdma, folder) for folder in root.glob("infiniband/*"))
+    return sum(count.bytes for count in counts if count)
 
 
 def _or_none(read: Callable[[Path], Count], folder: Path) -> Count | None:

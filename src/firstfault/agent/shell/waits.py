@@ -5,10 +5,12 @@ ancestors and root. Whatever cannot be read, or could mean two things, is `unkno
 a poll for a file or a hang, and a bare futex may be a lock of the script's or of a GPU's driver.
 """
 
+import glob
 import os
 import platform
 import sys
 import time
+from collections import deque
 from collections.abc import Sequence
 from contextlib import suppress
 from math import inf
@@ -16,13 +18,16 @@ from pathlib import Path
 
 import psutil
 
-from firstfault.agent.core.contract import Wait
+from firstfault.agent.core.contract import Manner, Wait
 from firstfault.agent.shell.stacks import Frame, Stacks, render, stacks
 
 # Reading a stack takes a process. One lasts the longer time while the system call is the same.
 STACK_LASTS_S = (10.0, 60.0)
 MAX_NAME_BYTES = 300
 IDLE_CPU_SHARE = 0.05  # of one core; the library's own threads take less
+# Whether a thread spins or polls goes by how often it is found to be running or ready to run,
+# which unlike its CPU time does not fall on a busy host.
+MIN_READINGS, MAX_READINGS = 3, 64
 
 # System calls, by what they are given. They are read, write and their kin, ioctl, fcntl, flock, the
 # syncs, fstat, ftruncate, fallocate and getdents64; and open, stat, access, mkdir, unlink, rename,
@@ -58,6 +63,8 @@ _FOR_OTHERS = (
     "multiprocessing/",
 )
 _LOADER, _OF_CUDA = "torch/utils/data/dataloader.py", "torch/cuda/"
+_OF_LOOPS, _OF_CHILDREN = "asyncio/", "multiprocessing/"
+_JOINS = ("join", "_wait_for_tstate_lock")
 _OF_GROUPS, _OF_POOLS = "torch/distributed/", "concurrent/futures/"
 
 
@@ -73,19 +80,44 @@ class WaitReader:
             0.0,
             0.0,
         )  # how often its main thread had, when, and its family's CPU time
+        self._readings: deque[tuple[bool, int]] = deque(maxlen=MAX_READINGS)  # runs, and its wakes
 
     def read(self) -> Wait:
         pid = _behind_wrappers(self._pid)
         call = _call(pid)[:1]
+        with suppress(psutil.Error):
+            process = psutil.Process(pid)
+            runs = process.status() == psutil.STATUS_RUNNING
+            self._readings.append((runs, process.num_ctx_switches().voluntary))
         if time.monotonic() - self._stack[0] >= STACK_LASTS_S[call == self._call]:
             self._stack, self._call = (time.monotonic(), stacks(pid)), call
         frames = self._stack[1].get(pid, ())
         found = _in_python(pid, frames) or _for_a_server(pid, frames) or _in_the_kernel(pid)
         if found.on == "thread" and _is_in_a_pool(frames):
             found = _of_a_pool(pid, self._stack[1]) or found
-        unwoken_s = self._unwoken_s(pid)
+        if found.name.startswith("pipe:") and _is_its_alone(pid, found.name):
+            found = Wait("thread")
+        unwoken_s, manner = self._unwoken_s(pid), self._manner(pid, found, frames)
         is_its_own = found.on == "unknown" and _is_in_the_script(frames)
-        return Wait(found.on, found.name, render(frames), unwoken_s if is_its_own else 0.0)
+        on = "thread" if found.on == "unknown" and frames and not is_its_own else found.on
+        return Wait(on, found.name, render(frames), unwoken_s if is_its_own else 0.0, manner)
+
+    def _manner(self, pid: int, found: Wait, frames: Sequence[Frame]) -> Manner:
+        if found.on == "thread" and _joins(frames):
+            innermost = (each[0].filename for each in self._stack[1].values() if each)
+            return "" if any(_OF_CUDA in name for name in innermost) else "joins"
+        if found.on != "unknown" or len(self._readings) < MIN_READINGS:
+            return ""
+        running = sum(runs for runs, _ in self._readings) / len(self._readings)
+        if running > 1 / 3:
+            return "spins" if running > 2 / 3 else ""
+        wakes = [each for _, each in self._readings]
+        keeps_waking = len(set(wakes)) >= MIN_READINGS and wakes[len(wakes) // 2] != wakes[-1]
+        files = [each.filename for each in frames]
+        if any(_OF_CHILDREN in name for name in files[:3]) and not _children(pid):
+            return ""  # whatever it waited for has ended
+        is_a_loop = any(_OF_LOOPS in name for name in files[:2])
+        return "polls" if is_a_loop or keeps_waking else ""
 
     def _unwoken_s(self, pid: int) -> float:
         """Since its main thread last ran, or other threads or children worked for it."""
@@ -104,6 +136,33 @@ class WaitReader:
         if seen[0] < 0 or seen[0] != wakes or has_worked:
             self._woke = seen
         return now_s - self._woke[1]
+
+
+def _joins(frames: Sequence[Frame]) -> bool:
+    return any(each.name.rpartition(".")[2] in _JOINS for each in frames[:1])
+
+
+def _children(pid: int) -> list[psutil.Process]:
+    """Those that still run, and their own."""
+    with suppress(psutil.Error):
+        family = psutil.Process(pid).children(recursive=True)
+        return [each for each in family if each.status() != psutil.STATUS_ZOMBIE]
+    return []
+
+
+def _is_its_alone(pid: int, pipe: str) -> bool:
+    """Whether it holds both ends of a pipe and no child holds one, as when a child has died."""
+    return len(_ends(pid, pipe)) == 2 and not any(_ends(c.pid, pipe) for c in _children(pid))
+
+
+def _ends(pid: int, pipe: str) -> set[int]:
+    """A descriptor's link has the permissions of the end that it stands for."""
+    ends = set()
+    for link in glob.glob(f"/proc/{pid}/fd/*"):
+        with suppress(OSError):
+            if os.readlink(link) == pipe:
+                ends.add(os.lstat(link).st_mode)
+    return ends
 
 
 def _is_in_the_script(frames: Sequence[Frame]) -> bool:

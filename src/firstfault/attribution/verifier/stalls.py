@@ -2,6 +2,7 @@
 
 from firstfault.attribution.bundle import PER_VIEW, has_disagreed, rules_out_a_cut
 from firstfault.attribution.verdict import (
+    FIRST_PROVISIONAL_RULES,
     Finding,
     Proof,
 )
@@ -26,7 +27,12 @@ _SHARED = ("file", "store", "loader")
 
 def check_stall(finding: Finding, proof: Proof, evidence: Evidence) -> None:
     reports = {evidence.event(name).host: evidence.report(name) for name in proof.events}
-    require(reports.keys() == set(finding.hosts), "a host has no report")
+    suspects = set(reports)
+    if finding.outcome == "ambiguous" and len(reports) == 1:  # or the far end of its transfer
+        stuck = filter(None, map(evidence.position, finding.ranks))
+        members = (channels.members(op.channel) for at in stuck for op in at.pending[:1])
+        suspects.update(evidence.host(rank) for each in members for rank in each)
+    require(reports and suspects == set(finding.hosts), "a host has no report")
     for report in reports.values():
         named = [position for position in report.positions if position.rank in finding.ranks]
         allowance = 0.0 if finding.trouble == "starting" or _gave_up(evidence) else 1.0
@@ -44,7 +50,13 @@ def check_stall(finding: Finding, proof: Proof, evidence: Evidence) -> None:
             _outside_any_operation(root, proof, evidence)
             is_its_own = report.noted or report.port_down_s is not None or root.suspended
             is_its_own = is_its_own or root.state not in ("running", "loading", "ready")
-            require(is_its_own or root.blocked_on not in _SHARED, "it waits for something shared")
+            require(is_its_own or not _may_wait(root, evidence), "it waits for something shared")
+
+
+def _may_wait(root: Position, evidence: Evidence) -> bool:
+    """Earlier agents said that a rank polls if it merely did not sleep."""
+    polls = root.polls and evidence.bundle.rules_version >= FIRST_PROVISIONAL_RULES
+    return polls or root.blocked_on in _SHARED
 
 
 def _is_left_behind(waiter: Position, evidence: Evidence) -> bool:
@@ -145,7 +157,7 @@ def check_main_stall(finding: Finding, proof: Proof, evidence: Evidence) -> None
         require(owes(root, op) and not has_entered, f"rank {rank} has entered that operation")
         require(root.main_still_s >= proof.window_s, "it was not still for the whole window")
         require(2 * root.still_s <= root.main_still_s, "its thread's wait may hold it up")
-        require(root.blocked_on not in _SHARED, "it waits for something shared")
+        require(not _may_wait(root, evidence), "it waits for something shared")
 
 
 def check_dormant(finding: Finding, proof: Proof, evidence: Evidence) -> None:

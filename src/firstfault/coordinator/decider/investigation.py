@@ -213,10 +213,14 @@ class Investigation:
         return examine(bundle)
 
     def _overtook(self, events: list[Event]) -> int | None:
-        """The latest verdict, if it named nobody while a fatal record was already on its way."""
+        """The latest verdict that came while a fatal record was on its way, and blamed no other."""
         records = [event for event in events if event.is_fatal_record]
         if not (records and self._state.incidents):
             return None
         last = self._state.incidents[-1]
-        is_sooner = not last.verdict.hosts and any(each.slot <= last.slot for each in records)
-        return last.number if is_sooner else None
+        for incident in (last, *reversed(self._state.unsettled.values())):
+            sooner = {each.host for each in records if each.slot <= incident.slot}
+            hosts = incident.verdict.hosts
+            if sooner.intersection(hosts) or (sooner and not hosts and incident is last):
+                return incident.number
+        return None

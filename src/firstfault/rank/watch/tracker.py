@@ -383,7 +383,7 @@ class Tracker:
 
     def _report(self) -> None:
         pending: list[Op] = []
-        timeout_s, familiar, in_thread = 0.0, False, False
+        timeout_s, familiar, in_thread = 0.0, False, self._main_moved_at_s < self._moved_at_s
         for call in self._waits():
             if not pending:
                 timeout_s, in_thread = call.timeout_s, call.in_thread

@@ -80,7 +80,7 @@ class ScenarioDraft:
             rough = {"loss": 0.005, "duplicate": 0.02, "reorder": 0.05}
             self.tables["network"] = {"delay_ms": rng.choice((0.3, 2.0)), **rough}
         scenario = self._healthy = validate({"job": job, **paced}, Scenario)
-        self.job = scenario.spec()
+        self.scenario, self.job = scenario, scenario.spec()
         self.racks = scenario.racks
         self.topology = Topology(self.job)
         self.step_s = self.job.timing.step_s

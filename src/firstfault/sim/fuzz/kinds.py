@@ -74,7 +74,7 @@ def _dead_path(draft: ScenarioDraft) -> Lasting | None:
 
 
 def _dead_switch(draft: ScenarioDraft) -> Lasting:
-    rack = f"rack{draft.topology.rack(draft.rng.randrange(len(draft.job.hosts)))}"
+    rack = f"rack{draft.rng.randrange(len(draft.job.hosts)) // draft.scenario.job.hosts_per_rack}"
     hosts = list(draft.racks[rack])
     return Lasting({"kind": "switch_down", "target": [rack]}, hosts, [f"root:{','.join(hosts)}"])
 

@@ -194,7 +194,7 @@ def _any_fault(draft: ScenarioDraft, first: kinds.Lasting) -> tuple[Tables, int]
         return kinds.decoy(draft, draft.host()), 0
     if roll < 0.52:
         fault = kinds.blip(draft)
-        return fault, draft.job.hosts_per_rack  # it can prolong a stall that has already begun
+        return fault, draft.scenario.job.hosts_per_rack  # it can prolong a stall that has begun
     if roll < 0.6 and draft.job.elastic and first.hosts and first.fault["kind"] != "rank_crash":
         return {"kind": "stale_rejoin", "target": first.hosts[:1]}, 0
     drawn = kinds.lasting(draft, list(kinds.LASTING))

@@ -9,6 +9,7 @@ from firstfault.config.loading import validate
 from firstfault.sim.checker import violations
 from firstfault.sim.checker.deadline import delays_s, late_verdicts
 from firstfault.sim.checker.expectations import expectations_hold
+from firstfault.sim.checker.origins import late_origins
 from firstfault.sim.checker.run import Run
 from firstfault.sim.checker.swaps import swaps_come_in_time
 from firstfault.sim.checker.verdicts import BLOCKS, KILLS, causes, convictions
@@ -58,6 +59,7 @@ def score(mode: str, label: str, tables: Tables) -> TrialResult:
     if mode != "brief":  # its twin would take minutes more
         found += [f"harm: {text}" for text in harm_done(run)]
     found += [f"swap: {text}" for text in swaps_come_in_time(run)]
+    found += [f"origin: {text}" for text in late_origins(run)]
     real = causes(run, math.inf)
     began_s = real[0].at_s if real else 0.0
     verdict_s = next((each.at_s for each in run.judgements if each.at_s >= began_s), None)

@@ -105,12 +105,12 @@ class Rank:
     def progress(self) -> Progress:
         """With what its host's kernel would show of a wait outside any operation."""
         process, progress = self._process, self._progress()
-        if progress.pending or not (process.hung or process.awaits_data):
+        if progress.pending:
             return progress
         if process.awaits_data:
             return replace(progress, blocked_on="loader")
-        if "hang" in process.hung:
-            return progress
+        if "hang" in process.hung or not process.hung:  # a hung device looks like a busy one
+            return replace(progress, blocked_on="device")
         return replace(progress, blocked_on="file", blocked_name="/mnt/corpus/index")
 
     def _progress(self) -> Progress:
