@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 from contextlib import contextmanager
+from functools import partial
 from unittest.mock import Mock
 
 import psutil
@@ -176,6 +177,30 @@ def test_a_new_agent_says_for_a_while_that_it_has_yet_to_read_an_older_wait(monk
     clock.monotonic.side_effect = [60.0, 60.0, 62.0, 64.0, 66.0]
     inventory = HostInventory(lambda: {(0, 0): os.getpid()})
     assert [inventory.wait(0, 0, 0.0).name for _ in range(4)] == [NOT_YET_READ] * 3 + [""]
+
+
+def test_a_path_is_looked_up_without_being_opened(tmp_path):
+    os.mkfifo(tmp_path / "fifo")  # opening it would block
+    inventory = HostInventory(dict)
+    for name, is_found in (("fifo", True), ("new", True), ("unmounted/file", False)):
+        assert until(partial(inventory.look_up, str(tmp_path / name), 0.0))[1] == is_found
+
+
+def test_storage_that_stops_answering_is_reported_for_as_long_as_a_coordinator_asks():
+    def results():
+        return [(each.path, each.result) for each in driver.snapshots()[-1].lookups]
+
+    driver = Driver.training(inventory=(kernel := Sees()))
+    for answer, result in (
+        (lambda _, now_s: (now_s, True), "answered"),
+        (lambda *_: None, "stuck"),
+    ):
+        kernel.look_up = answer
+        driver.do("on_message", "c0", Ask(look_up=("/data/x",)))
+        driver.wait(5)
+        assert results() == [("/data/x", result)]
+    driver.wait(6)
+    assert results() == []
 
 
 class Sees(NoInventory):

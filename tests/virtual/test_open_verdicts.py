@@ -4,13 +4,12 @@ import pytest
 
 from firstfault.sim.checker.deadline import late_verdicts
 from firstfault.sim.checker.run import Run
-from firstfault.sim.checker.swaps import swaps_come_in_time
 from firstfault.sim.fuzz.trial import trial
 from firstfault.sim.virtual.run import run
 from tests.virtual.scenes import fault, outcome_of, scene
 from tests.virtual.starving import KINDS, starved
 from tests.virtual.test_indistinct import bad_adapter, probes_pass  # noqa: F401
-from tests.virtual.test_innocents import REAL, answers
+from tests.virtual.test_innocents import REAL
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
@@ -20,16 +19,6 @@ THREE = {"tp": 1, "pp": 1, "dp": 3}
 def played(*faults, **tables):
     scenario = scene(*faults, **tables)
     return Run(scenario, run(scenario))
-
-
-def test_a_host_whose_own_mount_is_stuck_is_named():
-    assert answers(scene(fault("storage_wait", "h1"), job=THREE))[0] == ("attributed", "h1")
-
-
-def test_its_replica_is_restarted_within_a_minute_of_the_verdict():
-    timing = REAL | {"collective_timeout_s": 150.0, "resync_s": 5.0}
-    seen = played(fault("storage_wait", "h1", at_s=25), job=THREE, timing=timing, duration_s=190)
-    assert not list(swaps_come_in_time(seen))
 
 
 def test_a_spare_that_is_cut_off_just_before_a_plan_is_given_no_place():

@@ -7,6 +7,7 @@ from firstfault.recovery.holds import Holds
 from firstfault.sim.checker import verdicts
 from firstfault.sim.checker.run import Run
 from firstfault.sim.fuzz.trial import trial
+from firstfault.sim.virtual.run import play as play_world
 from firstfault.sim.virtual.run import run
 from tests.virtual.scenes import fault, outcome_of, scene
 
@@ -56,6 +57,26 @@ def test_a_wait_for_a_file_names_nobody_and_gets_the_time_out():
     (verdict,) = outcome.verdicts
     assert (verdict.outcome, verdict.claim, verdict.closed) == ("unattributed", None, "resumed")
     assert (verdict.ranks, outcome.plans, outcome.final.replicas) == ([3], [], 2)
+
+
+@pytest.mark.parametrize("elastic", [True, False])
+def test_a_host_whose_own_mount_is_stuck_is_named(elastic):
+    stuck = fault("storage_wait", "h3", at_s=5.0, own_mount=True)
+    outcome = play(stuck, duration_s=75, elastic=elastic)
+    (verdict,) = outcome.verdicts
+    assert (verdict.hosts, verdict.claim) == (["h3"], "origin") and 5 + 49 < verdict.at_s < 5 + 52
+    assert [each.at_s < 5 + 53 for each in outcome.plans] == [True] * elastic
+
+
+def test_a_host_that_alone_is_still_within_an_allowance_is_only_a_lead_in_status(host="h3"):
+    raised = fault("common_cause", "all", mode="raise")
+    hang = fault("gpu_hang", host, on="resync", of="common_cause")
+    timing = REAL | {"resync_s": 40.0}
+    world = play_world(scene(raised, hang, job=JOB, timing=timing, duration_s=58))
+    leader = world.coordinators["c0"]
+    suspects = leader.process.core.live(leader.now()).suspects
+    assert [each.hosts for each in suspects] == [(host,)] and "allowed" in suspects[0].because
+    assert (len(world.state.incidents), len(world.state.plans)) == (1, 1)  # those of the error
 
 
 @pytest.mark.parametrize("seed", range(3))

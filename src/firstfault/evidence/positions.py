@@ -114,6 +114,18 @@ class Probe(Struct, frozen=True, array_like=True, gc=False):
     kernel_answers: bool = False  # only its agent is silent, so the path to it is open
 
 
+LookupResult = Literal["answered", "failed", "stuck"]
+LOOKUP_S = 10.0  # a result counts once it has stood this long, as storage returns host by host
+
+
+class Lookup(Struct, frozen=True, array_like=True, gc=False):
+    """How storage responds on this host, when asked about a path."""
+
+    path: str
+    result: LookupResult
+    for_s: float  # how long it has given this result without a break
+
+
 class PortUse(Struct, frozen=True, array_like=True, gc=False):
     """One of the host's network ports, going by its traffic counters."""
 
@@ -169,3 +181,4 @@ class Snapshot(Struct, frozen=True, array_like=True, gc=False):
     ports: tuple[PortUse, ...] = ()  # those that are down or losing packets
     resending: tuple[Resending, ...] = ()
     has_unseen_flows: bool = False  # `resending` would not show that one is dropped, as over RDMA
+    lookups: tuple[Lookup, ...] = ()

@@ -7,5 +7,6 @@ roster, supply       who is heard, and what a plan is told of that
 reach, weak_links    who cannot be reached on the training network
 polls, late_agents   which side of a cut is lost; who only seems cut off, for want of CPU
 motion, pace         whether the job moves, and when it applied its latest steps
+allowances           who has long held still, where that is allowed
 speeds, observed     each host's compute time beside its twins', and what operators are shown
 """

@@ -85,6 +85,7 @@ class GpuHang(RankFault):
 
 class StorageWait(RankFault):
     kind: Literal["storage_wait"]
+    own_mount: bool = False  # other hosts can read the file
 
 
 class RankCrash(RankFault):

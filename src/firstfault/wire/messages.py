@@ -219,6 +219,7 @@ class Ask(Struct, frozen=True, array_like=True, gc=False, tag="ask"):
     addresses: dict[str, str] = {}  # by host, in answer to `Heartbeat.unresolved`
     test: Test | None = None  # run this, as part of a diagnosis
     look_in: bytes = b""  # the job's checkpoint folder, whose latest the heartbeats are to give
+    look_up: tuple[str, ...] = ()  # report whether storage answers for these paths, and any change
 
 
 class Ack(Struct, frozen=True, array_like=True, gc=False, tag="ack"):

@@ -201,6 +201,8 @@ class Agent:
                 self._reporter.watch(now.mono_s)
             if message.report:
                 self._reporter.want_if_moved(now.mono_s)
+            for path in message.look_up:
+                self._reporter.lookups.ask(path, now.mono_s)
             if message.refresh:
                 self._reporter.refresh(now.mono_s)
             if message.test:

@@ -90,6 +90,9 @@ class Inventory(Protocol):
 
     def counters(self, now_s: float) -> Counters | None: ...
 
+    def look_up(self, path: str, now_s: float) -> tuple[float, bool] | None:
+        """When storage last answered for the path, and whether its folder was there."""
+
     def ran_without_agent_s(self, since_s: float) -> float:
         """For how much of the agent's pause since then another process is known to have run."""
 
@@ -103,6 +106,9 @@ class NoInventory:
 
     def counters(self, now_s: float) -> Counters | None:
         return None
+
+    def look_up(self, path: str, now_s: float) -> tuple[float, bool] | None:
+        return now_s, False
 
     def ran_without_agent_s(self, since_s: float) -> float:
         return 0.0

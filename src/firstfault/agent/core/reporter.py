@@ -15,6 +15,7 @@ from itertools import islice
 from math import inf
 
 from firstfault.agent.core.contract import Inventory, Wait
+from firstfault.agent.core.lookups import Lookups
 from firstfault.agent.core.pace import Pace
 from firstfault.agent.core.partners import holders_after
 from firstfault.agent.core.ports import Ports
@@ -66,6 +67,7 @@ class Reporter:
         self._ports, self._pauses = ports, pauses
         self._stillness = Stillness(supervisor, pauses)
         self._traffic = Traffic()
+        self.lookups = Lookups(inventory, pauses)
         self._timing = Timing()
         self.view = 0  # the highest number known here, from orders or from a rank
         self._regroup = -1
@@ -138,6 +140,8 @@ class Reporter:
                 process.is_dormant = not process.is_dormant
                 self.want("stall")
         self._look_at_traffic(is_followed, now_s)
+        if self.lookups.look(now_s):
+            self.want("probe")
         if self._ports.look(current, self._traffic, now_s):
             self.want("stall")
         self._follow_port(now_s)
@@ -295,6 +299,7 @@ class Reporter:
             ports=self._ports.uses(self._traffic, now_s),
             resending=self._traffic.resending[:MAX_RESENDING],
             has_unseen_flows=self._traffic.has_unseen_flows,
+            lookups=self.lookups.results(now_s),
         )
 
     def _look_at_waits(self, now_s: float) -> bool:

@@ -3,7 +3,7 @@
 import os
 import time
 from collections.abc import Callable, Mapping
-from functools import partial
+from functools import lru_cache, partial
 from pathlib import Path
 
 import psutil
@@ -21,6 +21,20 @@ READING_LASTS_S = 3.0  # an agent that runs asks more often
 FIRST_READ_S = 5.0  # one that takes longer may have hung with its rank
 
 _COUNTERS = CounterReader()
+
+
+@lru_cache(maxsize=64)
+def _lookup(path: str) -> Background[tuple[float, bool]]:
+    """No file is opened. A network file system asks its server for these figures every time."""
+
+    def read() -> tuple[float, bool]:
+        try:
+            os.statvfs(path if os.path.exists(path) else os.path.dirname(path))
+        except (OSError, ValueError):
+            return time.monotonic(), False
+        return time.monotonic(), True
+
+    return Background(read, READ_EVERY_S)
 
 
 class HostInventory:
@@ -56,6 +70,9 @@ class HostInventory:
 
     def counters(self, now_s: float) -> Counters | None:
         return self._counters.latest()
+
+    def look_up(self, path: str, now_s: float) -> tuple[float, bool] | None:
+        return _lookup(path).latest()
 
     def process(self, pid: int, name: str) -> Use:
         """In a container, the kernel's number may be some other process's here.

@@ -15,7 +15,7 @@ from firstfault.attribution.verifier.evidence import (
     owes,
     require,
 )
-from firstfault.evidence.positions import UNWATCHED_S, Position
+from firstfault.evidence.positions import LOOKUP_S, UNWATCHED_S, Position
 from firstfault.job import channels
 from firstfault.job.topology import Topology
 
@@ -50,6 +50,7 @@ def check_stall(finding: Finding, proof: Proof, evidence: Evidence) -> None:
             _outside_any_operation(root, proof, evidence)
             is_its_own = report.noted or report.port_down_s is not None or root.suspended
             is_its_own = is_its_own or root.state not in ("running", "loading", "ready")
+            is_its_own = is_its_own or _is_stuck_alone(root, evidence)
             require(is_its_own or not _may_wait(root, evidence), "it waits for something shared")
 
 
@@ -57,6 +58,18 @@ def _may_wait(root: Position, evidence: Evidence) -> bool:
     """Earlier agents said that a rank polls if it merely did not sleep."""
     polls = root.polls and evidence.bundle.rules_version >= FIRST_PROVISIONAL_RULES
     return polls or root.blocked_on in _SHARED
+
+
+def _is_stuck_alone(root: Position, evidence: Evidence) -> bool:
+    """Whether storage has long failed to answer for its path there, and has answered others."""
+    results = {
+        host: each.result
+        for host, event in evidence.latest.items()
+        for each in (event.snapshot.lookups if event.snapshot else ())
+        if each.path == root.blocked_name and each.for_s >= LOOKUP_S
+    }
+    is_stuck = results.get(evidence.host(root.rank)) == "stuck"
+    return is_stuck and sum(each == "answered" for each in results.values()) >= 2
 
 
 def _is_left_behind(waiter: Position, evidence: Evidence) -> bool:

@@ -168,6 +168,15 @@ class Physics:
             if isinstance(fault, faults.PathBlackhole)
         )
 
+    def storage_answers(self, host: str) -> bool:
+        """For the file on which ranks block."""
+        waits = ((name, f) for name, active in self._active.items() for f, _ in active)
+        return not any(
+            (isinstance(fault, faults.StorageWait) and (name == host or not fault.own_mount))
+            or (isinstance(fault, faults.CommonCause) and fault.mode == "storage_stall")
+            for name, fault in waits
+        )
+
     def kernel_runs(self, host: str) -> bool:
         stopping = faults.HostCrash | faults.HostFreeze
         return not any(isinstance(fault, stopping) for fault, _ in self._active.get(host, ()))

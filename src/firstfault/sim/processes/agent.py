@@ -92,7 +92,7 @@ class SimulatedAgent(HostAgent):
             self._observe,
             self._carry,
             tests=tests,
-            inventory=Adapters(),
+            inventory=Adapters(lambda: around.physics.storage_answers(host)),
         )
         spare = host in setting.scenario.all_spares
         super().__init__(

@@ -54,7 +54,10 @@ class AgentProcess(ManagedProcess):
             memory=self._memory(),
             alive=alive,
             spooled=list(host.spool.values()),
-            inventory=Adapters(partial(world.network.stuck_s, host.name)),
+            inventory=Adapters(
+                partial(world.physics.storage_answers, host.name),
+                partial(world.network.stuck_s, host.name),
+            ),
         )
 
     def _settings(self) -> contract.Settings:
