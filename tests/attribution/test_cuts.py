@@ -322,28 +322,6 @@ def test_a_host_whose_kernel_answers_is_not_named_beside_a_fault(trouble):
     assert scene.answer() == (("attributed", "h2") if trouble else ("ambiguous", "h3", "h2"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its one waiter may have a dead GPU")
-@pytest.mark.parametrize("others_wait", [False, True])
-def test_a_frozen_host_whose_kernel_answers_is_named_without_its_only_waiter(others_wait):
-    scene = Scene()
-    scene.silence(3, 2 * LONG, kernel_answers=True)
-    scene.report(2, recv(3, 2))
-    for rank in (0, 4, 1, 5):
-        scene.report(rank, dp(rank % 2) if others_wait else None, probes={"h3": ("silent", LONG)})
-    assert [draft.hosts for draft in examine(scene.bundle()).drafts if draft.hosts] == [("h3",)]
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="its one prober may be what is cut off"
-)
-def test_a_port_with_no_counters_convicts_a_host_that_loads_though_only_one_can_probe_it():
-    scene = Scene()
-    scene.job = replace(scene.job, elastic=False)
-    scene.report(2, state="loading", still_s=0.0, port_down_s=LONG)
-    scene.report(0, state="loading", still_s=0.0, probes={"h2": ("silent", LONG)})
-    assert scene.verdict(communicates=True)
-
-
 def test_a_joiner_does_not_excuse_a_frozen_donor():
     scene = Scene()
     scene.silence(2, kernel_answers=True)

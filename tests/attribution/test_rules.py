@@ -502,12 +502,6 @@ def test_but_not_if_anything_else_could_have_failed_its_peers(scene, rival):
     assert scene.answer() is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one may only have been starved")
-def test_two_hosts_that_were_frozen_while_nobody_probed_them_are_named(scene):
-    woken_unprobed(scene, outage=Outage("paused", 9.0))
-    assert scene.answer() == ("attributed", "h2", "h4")
-
-
 def test_nor_is_a_host_whose_agent_has_just_woken_named_beside_a_real_root(scene):
     woken_unprobed(scene)
     scene.fault(4, "killed")
@@ -517,13 +511,6 @@ def test_nor_is_a_host_whose_agent_has_just_woken_named_beside_a_real_root(scene
 def test_the_odd_operation_out_is_blamed(scene):
     for rank, name in ((0, "all_reduce"), (2, "broadcast"), (4, "all_reduce")):
         scene.report(rank, dp(0, name), familiar=name == "all_reduce")
-    assert scene.answer() == ("attributed", "h2")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the two may be the faulty ones")
-def test_the_odd_operation_out_is_blamed_though_the_others_is_new_to_them(scene):
-    for rank, name in ((0, "all_reduce"), (2, "broadcast"), (4, "all_reduce")):
-        scene.report(rank, dp(0, name))
     assert scene.answer() == ("attributed", "h2")
 
 

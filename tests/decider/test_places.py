@@ -288,6 +288,16 @@ def test_a_job_that_began_on_a_dead_host_is_at_no_time_held_beside_a_ready_spare
     assert [plan.moves for plan in site.state.plans] == [{1: "spare0"}]
 
 
+def test_the_record_of_a_host_whose_rank_was_just_replaced_refines_that_verdict():
+    site = Site.training()
+    killed = verdict_of(finding("h2", "crashed"))
+    plan = Planner(site.state, Supply(["spare0"], {"h2"}), {1: killed}).for_failure()
+    site.post("h2")  # which is still on its way
+    site.choose(records.Ruling(killed, b"", plan))
+    site.wait(1)
+    assert [each.verdict.refines for each in site.state.incidents] == [None, 1]
+
+
 def test_the_record_of_a_host_that_was_replaced_unseen_refines_that_verdict():
     site = Site.training()
     unseen = verdict_of(finding("h2", "stuck"))

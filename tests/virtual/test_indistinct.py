@@ -55,19 +55,6 @@ def test_but_nobody_sits_out_for_a_brief_loss(probes_pass):
     assert {len(step.members) for step in bad_adapter(("h0", "h2"), for_s=2).steps} == {3}
 
 
-@known_issue
-def test_a_hang_of_the_only_host_that_trains_is_named():
-    scenario = scene(fault("gpu_hang", "h0", at_s=3.0), job={"tp": 1, "pp": 1, "dp": 1})
-    assert answers(scenario)[0] == ("attributed", "h0")
-
-
-@known_issue
-def test_three_hosts_that_hang_within_one_step_are_named():
-    hangs = (fault("gpu_hang", host, id=host, at_s=5.0) for host in ("h1", "h2", "h3"))
-    scenario = scene(*hangs, job={"tp": 1, "pp": 1, "dp": 5, "spares": 3})
-    assert answers(scenario)[0] == ("attributed", "h1", "h2", "h3")
-
-
 @cache
 def all_twins_hang():
     hangs = (fault("gpu_hang", host, id=host, at_s=5.0) for host in ("h1", "h3"))
@@ -76,11 +63,6 @@ def all_twins_hang():
 
 def test_all_twins_of_a_shard_that_hang_at_one_point_look_like_one_cause():
     assert all_twins_hang() == ("unattributed",)
-
-
-@known_issue
-def test_all_twins_of_a_shard_that_hang_at_one_point_are_named():
-    assert all_twins_hang() == ("attributed", "h1", "h3")
 
 
 @cache
@@ -94,16 +76,6 @@ def exception_beside_a_blind_twin():
 def test_an_exception_whose_only_twin_is_blind_may_be_the_jobs():
     first = exception_beside_a_blind_twin()
     assert first.outcome == "unattributed" and first.after_s <= 50
-
-
-@known_issue
-def test_an_exception_is_named_though_its_only_twin_is_blind():
-    assert exception_beside_a_blind_twin().hosts == ["h1"]
-
-
-@known_issue
-def test_a_hang_is_named_in_time_though_every_other_host_is_blind():
-    assert ("attributed", "h1") in answers(hang_among_dead_agents(stand_in=False))
 
 
 def test_a_hang_among_blind_hosts_gets_a_verdict_in_time_that_names_nobody():
@@ -151,11 +123,6 @@ def blind_stage_hangs():
 
 def test_a_blind_stage_that_hangs_is_named_with_the_gpus_that_wait_for_it():
     assert blind_stage_hangs() == ("ambiguous", "h0", "h1", "h2")
-
-
-@known_issue
-def test_a_blind_stage_that_hangs_is_named_alone():
-    assert blind_stage_hangs() == ("attributed", "h1")
 
 
 def blind_hang_in_long_steps(duration_s):

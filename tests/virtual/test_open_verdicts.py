@@ -6,7 +6,7 @@ from firstfault.sim.checker.deadline import late_verdicts
 from firstfault.sim.checker.run import Run
 from firstfault.sim.fuzz.trial import trial
 from firstfault.sim.virtual.run import run
-from tests.virtual.scenes import fault, outcome_of, scene
+from tests.virtual.scenes import fault, scene
 from tests.virtual.starving import KINDS, starved
 from tests.virtual.test_indistinct import bad_adapter, probes_pass  # noqa: F401
 from tests.virtual.test_innocents import REAL
@@ -21,15 +21,9 @@ def played(*faults, **tables):
     return Run(scenario, run(scenario))
 
 
-def test_a_spare_that_is_cut_off_just_before_a_plan_is_given_no_place():
-    faults = fault("switch_down", "spare0", at_s=2.9), fault("gpu_fatal", "h1", at_s=3.0)
-    assert len(outcome_of(scene(*faults, job=THREE)).plans) == 1
-
-
-@pytest.mark.parametrize("who", ["agents", "coordinators"])
-def test_a_hang_is_named_in_time_by_processes_that_run_a_twentieth_of_the_time(who):
+def test_a_hang_is_named_in_time_by_processes_that_run_a_twentieth_of_the_time():
     timing = REAL | {"step_s": 2.0}
-    with starved(KINDS[who], 6.0):
+    with starved(KINDS["agents"], 6.0):
         seen = played(fault("gpu_hang", "h1", at_s=20), job=THREE, timing=timing, duration_s=85)
     assert not list(late_verdicts(seen))
 

@@ -1,6 +1,7 @@
 """Pairs of runs in which every agent sees the same, though different hosts are at fault.
 
-Each is the reason for an expected failure: an answer that is exact for one is wrong for the other.
+An answer that is exact for one would be wrong for the other. So both get the same answers and
+plans, which are true in both.
 """
 
 import pytest
@@ -8,6 +9,8 @@ from msgspec.structs import replace
 
 from firstfault.agent.core.contract import NoInventory
 from firstfault.agent.core.traffic import Traffic
+from firstfault.sim.checker.run import Run
+from firstfault.sim.checker.verdicts import no_sound_host_is_convicted, wrongly_named
 from firstfault.sim.physical.adapters import Adapters
 from firstfault.sim.physical.physics import Physics
 from firstfault.sim.rank.core import Rank
@@ -22,7 +25,7 @@ STEPS = REAL | {"step_s": 5.0}
 
 
 def seen_by_agents(scenario, over=None):
-    """As the run ends. Each rank has been still since before the two runs began to differ."""
+    """As the run ends, with its answers. Each rank has been still since before the runs differed."""
     world, seen = play(scenario, over=over), {}
     for name, host in world.hosts.items():
         if host.agent and host.backlog is None:  # a frozen one says nothing
@@ -35,7 +38,19 @@ def seen_by_agents(scenario, over=None):
             outage = shot.outage and (shot.outage.kind, round(shot.outage.lasted_s))
             seen[name] = ranks, silent, outage, [(p.used, round(p.down_s)) for p in shot.ports]
     assert any(ranks for ranks, *_ in seen.values())
-    return seen
+    return seen, true_answers(Run(scenario, world.observer.history))
+
+
+def true_answers(played):
+    """None blames a host that held nobody up, suspects only such hosts, or calls one broken."""
+    slow = {
+        h for hit in played.faults.values() if hit.fault.kind == "straggler" for h in hit.targets
+    }
+    wrong = (hosts for judged in played.judgements for _, hosts in wrongly_named(played, judged))
+    assert {host for hosts in wrong for host in hosts} <= slow
+    assert not list(no_sound_host_is_convicted(played))
+    verdicts = [(each.verdict.outcome, *sorted(each.verdict.hosts)) for each in played.judgements]
+    return verdicts, [(plan.scope, plan.replicas, plan.moves) for _, plan in played.plans]
 
 
 def after(for_s):
@@ -89,6 +104,14 @@ PAIRS = {
         [], [hang(host, 15) for host in ("h1", "h2", "h3")], [],
         {"job": FLAT | {"dp": 5}, "timing": STEPS, "pause": [UNDECLARED | {"replica": n} for n in (1, 2, 3)], "duration_s": 62},
     ),
+    "all twins of one shard hang, or their work has become far longer": (
+        [], [hang("h1", 15.3), hang("h3", 15.3)], [fault("straggler", "h1", "h3", at_s=14.5, factor=1000)],
+        {"job": {"tp": 2, "pp": 1, "dp": 2, "ranks_per_host": 1}, "timing": STEPS, "duration_s": 76},
+    ),
+    "a rank raises beside a blind twin, or the whole job does": (
+        [blind("h0", 1, 300), fault("rank_crash", "h1", cause="exception", at_s=12)], [], [fault("rank_crash", "h0", id="too", cause="exception", at_s=12)],
+        {"job": FLAT | {"dp": 2}, "timing": STEPS, "policy": {"observe_only": True}, "duration_s": 76},
+    ),
     "the only host that trains hangs, or pauses": (
         [], [hang("h0", 15)], [],
         {"job": FLAT | {"dp": 1}, "timing": STEPS, "pause": [UNDECLARED], "duration_s": 76},
@@ -105,7 +128,7 @@ PAIRS = {
         [fault("nic_down", "h3", at_s=10.0, for_s=44.5)], [dead_gpu("h2", 2.55)], [fault("path_blackhole", "h3", "h2", one_way=True, at_s=2.55, for_s=7)],
         {"job": {"tp": 2, "pp": 1, "dp": 2, "ranks_per_host": 1, "elastic": False}, "timing": REAL | {"step_s": 1.0}, "network": {"backoff": True}, "duration_s": 64},
     ),
-    "a host's mount is stuck, or a server that only it reads from": (
+    "one host's read is stuck, or a server that only it reads from": (
         [], [fault("storage_wait", "h1", at_s=9.99)], [fault("common_cause", "h1", mode="storage_stall", at_s=9.9)],
         {"job": FLAT | {"dp": 3, "elastic": False}, "timing": STEPS, "duration_s": 71},
     ),
@@ -187,6 +210,17 @@ def test_nor_between_a_dead_port_with_no_counters_and_an_unused_one_beside_a_cut
     look_alike(
         [fault("host_crash", "h1")], [fault("nic_down", "spare0", at_s=10)], [unused, cut], tables
     )
+
+
+def test_nor_between_a_spare_that_is_cut_off_just_before_its_plan_and_just_after():
+    """Its next heartbeat is not yet due. Each fault gets a plan, and the cut a true verdict."""
+    cuts = (fault("switch_down", "spare0", at_s=at_s) for at_s in (2.99, 3.2))
+    scenarios = [
+        scene(cut, fault("gpu_fatal", "h1", at_s=3.0), job=FLAT | {"dp": 3}) for cut in cuts
+    ]
+    before, after = (true_answers(Run(each, play(each).observer.history)) for each in scenarios)
+    assert before == after
+    assert before[0] == [("attributed", "h1"), ("attributed", "spare0")] and len(before[1]) == 2
 
 
 def test_nor_between_two_wrong_members_and_one_but_for_the_names_of_a_new_operation():

@@ -130,3 +130,11 @@ def test_a_control_that_is_out_of_sight_at_the_deadline_is_waited_for():
     hang, cut = fault("gpu_hang", "h1", at_s=5.0), {"at_s": 50.5, "for_s": 3.5, "stand_in": False}
     outcome = play(hang, fault("reporter_crash", "h0", "h2", **cut), pp=1, dp=3, duration_s=64)
     assert [each.hosts for each in outcome.verdicts] == [["h1"]]
+
+
+def test_a_connection_that_backs_off_after_a_cut_is_no_stall_of_those_that_trained_on():
+    pairs = ((near, far) for near in ("h0", "h1", "h2") for far in ("h3", "h4"))
+    cuts = (fault("path_blackhole", *ends, id="".join(ends), at_s=5.0, for_s=70) for ends in pairs)
+    job, timing = {"tp": 1, "pp": 1, "dp": 5, "spares": 0}, REAL | {"step_s": 4.0}
+    scenario = scene(*cuts, job=job, timing=timing, network={"backoff": True}, duration_s=90)
+    assert [each.hosts for each in outcome_of(scenario).verdicts] == [["h3", "h4"]]

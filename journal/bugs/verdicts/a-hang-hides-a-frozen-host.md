@@ -1,13 +1,13 @@
-# A frozen host is not named while another host's rank hangs (open)
+# A frozen host is not named while another host's rank hangs
 
 **Found by.** An independent model tester, last-3, first in the outside check with seed 739214.
 
 **How it shows.** In an unchanged job, all of one host's processes freeze while its kernel answers, and another host's rank hangs in the same step.
 Only the second is named. The outside check's `unchanged` cluster waited for the first for ever, which gave its nine violations.
 
-**Cause.** A silent host whose kernel answers is taken to have lost only its agent while it waits with a host in trouble. No fix was tried.
+**Cause.** A silent host whose kernel answers is taken to have lost only its agent while it waits with a host in trouble. A starved agent leaves the same evidence, so the verdict now [lists it as a lead](claims-beyond-the-evidence.md).
 
-**Test.** last-3 in `tests/bugs/cases.txt`, as an expected failure.
+**Test.** last-3 in `tests/bugs/cases.txt`.
 
 **The same seed's `defaults` cluster** had two violations in 165 failures. An ambiguous verdict held a sound waiter whose agent had been killed 1.2 s before, and
 a script did not repeat that. And an Xid and a kill, a second after their host's agent had died, got two true verdicts and one plan. Neither has a test.

@@ -1,0 +1,68 @@
+# Provisional verdicts, and one deadline
+
+## The problem
+
+A dead host, a dead port and a hang were all named at 48.5 s, though the replica had sat out since the first seconds.
+The evidence was ready. What kept the verdict back was that it meant a page, and soon a plan. The 48.5 s came from a
+second pass of all the rules with a limit of 45 s, so a pause of 46 to 49 s, which the job rides out, got a verdict too.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Lower the stall limit to 10 s | In an earlier trial, a 15 s flap cost 14 replica-steps in place of 3, and 4 of 80 healthy jobs quarantined hosts |
+| Judge once more with limits of 3 and 10 s | Not built. It would double the rules' work at every look, and name a host on evidence that is safe only because it is old |
+| Let a lead carry a shorter proof, which needs more witnesses | Chosen |
+
+A lead stays a lead, so the pass that plans rest on is as it was, and no plan can come sooner. The two short proofs,
+`outage` and `stop`, have shapes of their own, which lets the verifier ask more of them.
+
+The page needed a record. A provisional verdict is confirmed in a coordinator's memory, and hooks follow the ledger, so an
+origin with no spare would never have paged. `Lasted` is written only when the plan does not come at the stall limit.
+
+## Which still ranks are named early
+
+The first version named any rank whose replica sat out within a step. That includes one that sleeps until a file
+appears. The agent already read each still rank's stack and system call, and now also counts how often it finds the main
+thread running. We chose that over CPU time, which falls on a busy host, so that a starved spinner would pass for a poller.
+
+| The main thread | Gets |
+|---|---|
+| Is suspended | A provisional verdict, in any job |
+| Spins or waits for its device, within a step of an elastic job | A provisional verdict, whether or not its replica may sit out |
+| The same between steps, or in an unchanged script | A verdict at the stall limit. A rank that evaluates alone for 30 s looks the same, and healthy jobs do that daily |
+| Sleeps in one call, or waits for a lock or a child | A verdict at the stall limit |
+| Keeps waking, runs an event loop or joins a thread | No name. Its host is the first lead |
+
+The last row has a price: `while not event.query(): sleep(1)` on a dead GPU is no longer named, and its replica restarts
+only at the time-out. Nothing outside the process tells it from a poll for a file. A script that trains in a thread joins
+it for good, so a join excuses a rank only if the main thread made the last move.
+
+The simulator first showed `device` only for an injected hang. Five pairs of runs that must look alike then differed,
+which is how we saw that this leaked the injector's knowledge. A simulated rank that computes now shows `device` too.
+
+## Deleting the second pass
+
+The deadline is now the stall limit itself, and only ever gives `unattributed` with leads. It waits up to 7 s for a proof
+whose clock is at most 5 s behind the stall's, or nearly every hang would get a nameless verdict a moment before its real one.
+Two rules had leaned on the second pass:
+
+- A silence that is dated by an older stall. It is now one more short proof that a lead carries.
+- A lone first stage that may await data. It is now judged at the stall limit.
+
+Within an allowance, `status` lists long-still hosts from heartbeats alone. Reports would have cost a message from every
+host in each long start-up, and a lead inside the rules would have started the stall's clock.
+
+## Wrong guesses
+
+- A second dead host was named together with the first, as if they shared a switch. When the first came back, its
+  replica still counted as lost, so the job rolled back without asking it to save. A host is now named early once.
+- We took "its kernel answers" to clear a host. That answer stands for 4 s, so a dark rack became two verdicts in 2 of
+  about 44 runs. Handshakes that now fail outweigh it. A refusal by a host with no agent can be as stale.
+- A provisional incident stayed open until its replica trained again. It would then have stood for a second trouble in that
+  replica, so it now closes as soon as its own root is back.
+- Coordinators that woke from a pause paged for a flap that had long ended. They now count only time spent listening.
+- A hang whose host then died was never found again as a hang, so its page waited 54 s from the verdict, or 65 s from the
+  fault. The proof's own window now counts.
+- After an outage of the whole network, the last ports to return were swapped as soon as a spare was back. Those hosts
+  now get the stall limit again from each other host's return.
