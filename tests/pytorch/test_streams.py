@@ -227,7 +227,7 @@ def test_a_twin_repeats_an_attempt_on_lent_inputs_and_then_goes_on_with_its_own(
     donor, twin = make(0), make(50)
     attempt(donor), donor.count()
     lent = Inputs(7, Randomness.now(), donor.at_top(), [donor.streams[0].ahead()]).pack()
-    twin.borrow(*Inputs.unpack(lent)[2:])
+    twin.borrow(*Inputs.unpack(lent)[2:4])
     assert attempt(twin) == attempt(donor) and twin.streams[0].took_what_was_lent
     twin.put_back()
     assert attempt(twin) == attempt(make(50))
