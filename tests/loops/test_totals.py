@@ -1,7 +1,9 @@
 """A loop's total is the same in every process, or is refused. A rerun may raise it."""
 
 import copy
+import io
 import json
+import pickle
 import weakref
 from argparse import Namespace
 from textwrap import indent
@@ -62,6 +64,12 @@ def test_a_step_that_was_only_shown_or_compared_refuses_nothing():
 
 def test_a_step_that_the_script_tracks_has_the_digest_of_its_copy():
     assert digests.of_tree([ResumedStep(25), ResumedStep(25) + 1]) == digests.of_tree([25, 26])
+
+
+@pytest.mark.xfail(strict=True, raises=pickle.UnpicklingError, reason="it is a subclass of int")
+def test_the_step_that_a_rerun_reads_before_a_lone_loop_can_be_exported():
+    torch.save({"step": ResumedStep(50)}, file := io.BytesIO())
+    assert torch.load(io.BytesIO(file.getvalue())) == {"step": 50}
 
 
 def entered(top, lines, items="[10, 10, 20]", wrapper="{}", check=None):

@@ -331,6 +331,12 @@ def test_a_rerun_from_an_epochs_end_can_print_that_epochs_mean_loss(job):
     assert [job(MEAN, epochs, hosts=1, flags=["--max-restarts=0"]).status for epochs in (1, 2)] == [0, 0]  # fmt: skip
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no checkpoint has that change")
+def test_a_rerun_can_print_an_epochs_mean_loss_before_it_changes_the_state(job):
+    text = MEAN + "        optimizer.param_groups[0]['lr'] /= 2"
+    assert [job(text, epochs, hosts=1).status for epochs in (1, 2)] == [0, 0]
+
+
 BREAKS = """
     job.track(model, optimizer)
     for step in job.steps(99):
