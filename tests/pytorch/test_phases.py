@@ -78,6 +78,21 @@ def test_a_phase_opens_at_the_step_and_batch_at_which_it_first_did(job, tmp_path
 
 
 @pytest.mark.job
+@pytest.mark.parametrize("totals", ["[job.step + 12]", "job.phases([job.step + 12])"])
+def test_a_rerun_only_finishes_a_loop_that_was_counted_from_the_scripts_top(job, totals):
+    text = f"""
+        job.track(model, optimizer)
+        for total in {totals}:
+            for step in job.steps(total):
+                with step:
+                    sys.argv[1:] and step.number == 11 and (await_checkpoint(10), die_once())
+                    train(step)
+    """
+    assert job(text, "dies", hosts=1, flags=["--max-restarts=0"]).status == 1
+    assert [note["step"] for note in job(text, hosts=1).notes] == [10, 11]
+
+
+@pytest.mark.job
 def test_a_test_of_the_step_keeps_a_rerun_out_of_a_loop_that_the_script_had_stopped(job):
     text = """
         job.track(model, optimizer)

@@ -17,11 +17,12 @@ import numpy
 
 from firstfault.torch import skeleton
 from firstfault.torch.loop.course import Course
+from firstfault.torch.loop.resumed_step import Counted, ResumedStep
 from firstfault.torch.refusal import RefusalError
 
 MAX_DEPTH = 2  # as in `self.progress["total"]`
 MAX_PARTS = 1024  # of an object that is looked into
-_NUMBERS = int, float, numpy.int64
+_NUMBERS = int, float, numpy.int64, ResumedStep, Counted
 _REMEDY = "write job.steps(job.step + length), or make each total part of its phase's item"
 
 Variables = dict[tuple[str, str], object]  # by scope and name
