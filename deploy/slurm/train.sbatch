@@ -95,9 +95,10 @@ give_up() {
   exit 1
 }
 is_over() { # whether Slurm says so of this id. A job that it does not show may only be hidden
-  local shown
+  local shown ended='BOOT_FAIL|CANCELLED|COMPLETED|DEADLINE|FAILED|NODE_FAIL|OUT_OF_MEMORY|PREEMPTED|REVOKED|TIMEOUT'
+  local queued='PENDING|REQUEUED|REQUEUE_FED|REQUEUE_HOLD|RESV_DEL_HOLD|SPECIAL_EXIT'
   if shown=$(record "$1"); then
-    [[ $shown =~ JobState=(BOOT_FAIL|CANCELLED|COMPLETED|DEADLINE|FAILED|NODE_FAIL|OUT_OF_MEMORY|PENDING|PREEMPTED|TIMEOUT) ]]
+    [[ $shown =~ JobState=($ended|$queued) ]]
   else
     [[ $shown == *"Invalid job id"* ]] && shown=$(scontrol show config) &&
       ! grep -Eq '^PrivateData.*(jobs|partitions)' <<<"$shown"
@@ -268,5 +269,5 @@ for _ in {1..30}; do # a coordinator that lags may lack the end
   if [[ $how != "how the job ended is not known" ]]; then break; fi
   sleep 2
 done
-if [[ $how == "the job ended (stopped)"* ]]; then await_preemption; elif [[ $how ]]; then give_up "$how"; fi
+if [[ $how == "the job ended (stopped)"* && $how != *": "* ]]; then await_preemption; elif [[ $how ]]; then give_up "$how"; fi
 unmark

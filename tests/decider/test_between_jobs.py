@@ -102,7 +102,6 @@ def test_a_stop_has_the_survivors_save_though_plans_are_paused():
     assert (site.state.ended, saved and saved.step) == ("stopped", 40)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it waits for `resume`")
 @pytest.mark.parametrize("sits_out", [True, False], ids=["too few are left", "none may sit out"])
 def test_and_though_a_spare_is_free(sits_out):
     site = Site.training(sit_out=sits_out)
@@ -116,6 +115,81 @@ def test_and_though_a_spare_is_free(sits_out):
     site.ask(records.StopJob())
     saved = site.state.checkpoint
     assert (site.state.ended, saved and saved.step, site.state.plans) == ("stopped", 40, [])
+
+
+def paused_at_step_40(**duty):
+    site = Site.training()
+    site.stop()
+    site.start(min_replicas=3)
+    site.load(0, 1, 2)
+    site._duty = lambda *each: replace(Site._duty(site, *each), step=40, **duty)
+    site.ask(records.Pause())
+    return site
+
+
+def test_such_a_stop_cuts_no_lines_after_the_loop():
+    site = paused_at_step_40(between_steps=True)
+    site.die("h2")
+    site.wait(3)
+    site.ask(records.StopJob())
+    site.wait(30)
+    assert (site.state.running, site.state.checkpoint.step) == (True, 40)
+
+
+def test_nor_does_it_end_a_job_that_could_not_save():
+    site = paused_at_step_40()
+    site._beat = lambda host: replace(Site._beat(site, host), checkpoint=None)
+    site.die("h2")
+    site.wait(3)
+    site.ask(records.StopJob())
+    site.wait(30)
+    assert site.state.running
+
+
+def test_under_a_pause_a_stop_saves_and_ends_a_job_that_has_lost_a_host():
+    site = paused_at_step_40(moving=False)
+    site.lose_agent("h2")
+    site.choose(records.Ruling(verdict("h2", trouble="absent"), b"", held="plans are paused"))
+    site.ask(records.StopJob())
+    site.wait(site.job.timing.collective_timeout_s + 3)
+    assert (site.state.ended, site.state.failure, site.state.checkpoint.step) == ("stopped", "", 40)
+
+
+def stopping_with_a_slow_save(spares=2, **duty):
+    site = Site.training(spares=spares)
+    site.stop()
+    site.start(min_replicas=3)
+    site.load(0, 1, 2)
+    site._duty = lambda *each: replace(Site._duty(site, *each), step=40, **duty)
+    site._beat = lambda host: replace(Site._beat(site, host), checkpoint=None)
+    site.break_gpu("h0")
+    site.ask(records.StopJob())
+    return site
+
+
+def test_a_stop_waits_for_a_save_that_outlasts_the_time_out():
+    site = stopping_with_a_slow_save(declared=True)
+    site.wait(60)
+    del site._beat
+    site.wait(2)
+    assert [plan.restore.step for plan in site.state.plans] == [40]
+
+
+def test_a_stop_that_ends_a_held_job_says_which_steps_are_unsaved():
+    site = stopping_with_a_slow_save(spares=0)
+    site.wait(60)
+    assert site.state.ended == "stopped"
+    assert site.state.failure == "step 40 was trained, but it has no checkpoint"
+
+
+def test_so_does_one_that_went_back_in_a_restart():
+    site = stopping_with_a_slow_save()
+    site.wait(60)
+    lineage = site.state.plans[-1].epoch
+    site._duty = lambda *each: replace(Site._duty(site, *each), step=1, phase="finished")
+    site._beat = lambda host: replace(Site._beat(site, host), checkpoint=Checkpoint(lineage, 1))
+    site.wait(3)
+    assert site.state.failure == "step 40 was trained, but its last checkpoint is of step 1"
 
 
 @pytest.mark.parametrize("has_left_its_loop", [False, True])

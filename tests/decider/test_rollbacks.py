@@ -8,7 +8,7 @@ from firstfault.attribution.verdict import Finding
 from firstfault.evidence.positions import Probe
 from firstfault.recovery.requests import Refused
 from firstfault.recovery.retries import MAX_FAILED_STARTS
-from firstfault.wire.messages import Overheard, Unheard
+from firstfault.wire.messages import Late, Overheard, Unheard
 from tests.decider.site import Site
 from tests.recovery.test_any_order import verdict_of
 
@@ -267,13 +267,48 @@ def test_a_signal_to_the_only_trainer_has_the_replica_that_sits_out_save():
     assert (plans(site), site.state.view.rescuer) == ([], 0)
 
 
-def test_a_stall_with_no_root_has_the_replica_that_sits_out_save():
-    site = one_sits_out_at_step_25()
-    stall = Finding("no_root", "unattributed", (), (), "stuck", (), trouble="stalled")
+def stall_with_no_root(site, doing):
+    """`doing` is by replica, for those whose ranks are late."""
+
+    def duty(replica, broken):
+        late = (Late(0, doing[replica], 60.0, 1.0),) if replica in doing else ()
+        return replace(Site._duty(site, replica, broken), late=late)
+
+    site._duty = duty
     site._decider._roster.motion.hear = lambda *_: None  # no rank moves from here on
+    site.wait(0.1)
+    stall = Finding("no_root", "unattributed", (), (), "stuck", (), trouble="stalled")
     site.choose(records.Ruling(verdict_of(stall), b"", held="it may resume"))
     site.wait(1)
+
+
+def test_a_stall_with_no_root_has_the_replica_that_sits_out_save():
+    site = one_sits_out_at_step_25()
+    stall_with_no_root(site, {1: "idle"})
     assert (plans(site), site.state.view.rescuer) == ([], 0)
+
+
+@pytest.mark.parametrize(
+    ("doing", "loaded"),
+    [
+        (("across", "across", "across"), 30),
+        (("across", "idle", "inside"), 30),
+        (("idle", "idle", "inside"), None),
+    ],
+)
+def test_and_otherwise_a_member_that_waits_only_for_its_twins(doing, loaded):
+    site = Site.training()
+    site.wait(20)
+    site.steps.update(dict.fromkeys(range(3), 30))
+    saves = {host for host in site.job.hosts if doing[site.state.places[host] // 2] == "across"}
+    site._beat = lambda host: (
+        Site._beat(site, host)
+        if host in saves
+        else replace(Site._beat(site, host), checkpoint=None)
+    )
+    stall_with_no_root(site, dict(enumerate(doing)))
+    (plan,) = site.state.plans
+    assert (plan.escalation, plan.restore and plan.restore.step) == ("no_root", loaded)
 
 
 def two_of_three_must_train():
@@ -303,6 +338,18 @@ def test_a_restart_for_too_few_replicas_loads_what_the_survivor_held(is_evicted)
     site.operator("evict", "h0", "h2") if is_evicted else site.break_gpu("h0", "h2")
     (plan,) = site.state.plans
     assert (plan.escalation, plan.restore and plan.restore.step) == ("below_min_replicas", 30)
+
+
+def test_so_does_one_that_a_script_has_asked_for():
+    site = two_of_three_must_train()
+    site.steps.update(dict.fromkeys(range(3), 30))
+    site._duty = lambda replica, broken: replace(
+        Site._duty(site, replica, broken),
+        restart="its loader has moved" * (replica > 0 and not site.state.plans),
+    )
+    site.wait(3)
+    (plan,) = site.state.plans
+    assert (plan.trigger, plan.scope, plan.restore and plan.restore.step) == ("script", "full", 30)
 
 
 @pytest.mark.parametrize("record", [records.Release(("h0", "h2")), records.Pause()])

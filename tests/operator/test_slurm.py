@@ -58,6 +58,7 @@ def submit(env):
 
 
 FAILED, FINISHED = "the job ended (failed): no disk", "the job ended (finished)"
+STOPPED = "the job ended (stopped)"
 
 
 @pytest.mark.parametrize(
@@ -66,6 +67,8 @@ FAILED, FINISHED = "the job ended (failed): no disk", "the job ended (finished)"
         ({"condition": "held", "held": 'no spare for "gpu07"'}, 1, 'no spare for "gpu07"'),
         ({"condition": "ended", "end": FAILED}, 1, "no disk"),
         ({"condition": "ended", "end": FINISHED}, 0, ""),
+        ({"condition": "ended", "end": STOPPED}, 0, ""),
+        ({"condition": "ended", "end": f"{STOPPED}: step 54 was trained"}, 1, "was trained"),
         ({"job": "slurm-9", "end": FAILED}, 1, "no disk"),
         ({"job": "slurm-9", "end": FINISHED}, 0, ""),
     ],
@@ -205,6 +208,9 @@ def test_a_cancelled_allocation_stops_its_own_job(url, tmp_path):
         ("by-hand", UNKNOWN, "none", False),
         ("slurm-6", UNKNOWN, "none", True),
         ("slurm-6", "JobState=NODE_FAIL", "jobs", True),
+        ("slurm-6", "JobState=REQUEUED", "none", True),
+        ("slurm-6", "JobState=REQUEUE_HOLD", "none", True),
+        ("slurm-6", "JobState=SPECIAL_EXIT", "none", True),
         ("slurm-7", "JobState=RUNNING", "none", True),
     ],
 )

@@ -32,3 +32,32 @@ def test_a_rank_that_is_asked_in_a_sum(is_held):
     assert len(of(effects.Abort, driver.resend() + driver.resend())) == is_held
     driver.saved(7, True)
     assert driver.checkpoint == Checkpoint(0, 7)
+
+
+@pytest.mark.parametrize(
+    ("how", "saves"),
+    [({"save": False, "gather": True}, True), ({"save": True}, True), ({"save": False}, False)],
+    ids=["at a loop's end", "for its checkpoint", "after the script's last lines"],
+)
+def test_a_rank_that_waits_to_leave_saves_only_the_state_that_its_loop_left(how, saves):
+    job = Job(hosts=("h0", "h1"), ranks_per_host=1, dp=2)
+    drivers = [Driver(Topology(job), Sender(n, 0, n), View(), f"h{n}", 100) for n in (0, 1)]
+
+    def carry_out(driver, made):
+        for each in made:
+            if isinstance(each, effects.Post):
+                for _, rank in each.to:
+                    carry_out(drivers[rank], drivers[rank].receive(each.message))
+            elif isinstance(each, effects.Form):
+                carry_out(driver, driver.introduce(each.group, b""))
+            elif isinstance(each, effects.Connect):
+                carry_out(driver, driver.formed(each.group))
+            elif isinstance(each, effects.Reduce):
+                carry_out(driver, driver.reduced(each.group))
+
+    for call in (lambda driver: driver.start(6), Driver.offer, Driver.applied):
+        for driver in drivers:
+            carry_out(driver, call(driver))
+    twin = drivers[1]
+    assert twin.step == 7 and not of(effects.Save, twin.leave(**how))
+    assert of(effects.Save, twin.learn(View(number=1, rescuer=1))) == [effects.Save(7)] * saves

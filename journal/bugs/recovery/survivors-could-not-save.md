@@ -34,4 +34,4 @@ processes. `tests/rank/test_rescue.py` has the sum that is given up: our first t
 | Save all the same | 33 | 34, which is wrong |
 | Copy such weights at the top of each step, and save the copies | 31 | 31 |
 
-The second worked in that one run, and is not in the product. It copies each such weight in every step, and the usual one is a large embedding with `max_norm`. It swaps a parameter's data for the save, which we did not try with sharded weights or on a GPU. It is the fix to take up.
+The second worked in that one run, and is not in the product. It copies each such weight in every step, and the usual one is a large embedding with `max_norm`. It swaps a parameter's data for the save, which we did not try with sharded weights or on a GPU. It [has since been taken up](survivors-that-were-not-asked-or-could-not-answer.md).

@@ -1,6 +1,6 @@
 # Two more stops that did not end
 
-**Found by** an independent model tester, as tools-t3 and tools-t4. **The second is open.**
+**Found by** an independent model tester, as tools-t3 and tools-t4.
 
 **How it showed.** With no spare, a `stop` just before the verdict on a lost host saved every step, and then left the hosts idle for ten minutes.
 And with plans paused, a spare free and a rank dead, `stop` neither saves nor ends until somebody runs `resume`.
@@ -16,4 +16,4 @@ its verdict has timed out, and under a pause ranks often outlive that. Two indep
 in their last lines or about to resume, three times with no checkpoint (tools-u8, tools-u9, core-u2, core-u4). That lost steps, where the old bug only waits, so it was undone.
 
 **Test.** `test_a_stop_just_before_the_verdict_on_a_lost_host_ends_the_job` in `tests/decider/test_between_jobs.py`, seen to fail without the fix.
-`test_and_though_a_spare_is_free` is expected to fail.
+`test_and_though_a_spare_is_free` shows [the later fix of the second](survivors-that-were-not-asked-or-could-not-answer.md).

@@ -151,7 +151,7 @@ def stop(client: Client, now: bool, failed: str, wait_s: float, yes: bool, as_js
     _confirm(f"This ends {found.job} on {words.count(found.hosts, 'host')}.{loss}", yes)
     done = _act(client, as_json, "stop", now=now, failure=failed[:2000])
     _follow(client, done, wait_s, lambda later: later.condition == "ended")
-    if wait_s and not failed and (failure := client.status().failure):
+    if wait_s and not (now or failed) and (failure := client.status().failure):
         raise Failure(f"the job failed as it stopped: {failure}", EXIT_ATTENTION)
 
 

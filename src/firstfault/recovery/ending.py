@@ -21,6 +21,7 @@ from firstfault.recovery import finishes
 from firstfault.recovery.placement import places_of
 from firstfault.recovery.planner import Planner
 from firstfault.recovery.replicas import State
+from firstfault.recovery.rescue import cannot_stop, waits_in_its_loop
 from firstfault.recovery.retries import Hold
 from firstfault.recovery.state import JobState
 from firstfault.wire.messages import Duty, Heartbeat
@@ -40,6 +41,16 @@ def failed_hosts(state: JobState, roster: Roster) -> list[str]:
         for duty in roster.beats[host].duties
         if duty.phase in _FAILED and _is_current(duty, state)
     ]
+
+
+def stopped(state: JobState, roster: Roster) -> End:
+    """It says so if the job was to save first, and has saved less than it trained."""
+    checkpoint = max(filter(None, (roster.checkpoint, state.checkpoint)), default=None)
+    trained, saved = max(state.stop_step, roster.step), checkpoint.step if checkpoint else 0
+    if not state.view.stopping or saved >= trained:
+        return End("stopped", checkpoint)
+    left = f"its last checkpoint is of step {saved:,}" if checkpoint else "it has no checkpoint"
+    return End("stopped", checkpoint, failure=f"step {trained:,} was trained, but {left}")
 
 
 class JobEnd:
@@ -94,10 +105,12 @@ class JobEnd:
         if state.view.stopping:
             # The last checkpoint is all that a stop is for, however the processes then exit.
             saved = roster.checkpoint is not None and roster.checkpoint.step >= roster.step
+            if saved and state.paused and self._awaits_only_a_plan(now_s):
+                return stopped(state, roster)
             saved = saved and not (phases["unheard"] and self._may_train_on())
             exited = phases["finished"] and phases.keys() <= {"finished", "unheard"}
             if exited or (saved and phases.keys() <= {"finished", "down", "unheard"}):
-                return End("stopped", roster.checkpoint)
+                return stopped(state, roster)
         elif phases.keys() == {"finished"} and not self._lacks_one():
             return End("finished", roster.checkpoint)
         return None
@@ -121,6 +134,10 @@ class JobEnd:
         if isinstance(plan, Hold):
             return End("failed", self._roster.checkpoint, failure=plan.reason)
         return Replan(plan)
+
+    def _awaits_only_a_plan(self, now_s: float) -> bool:
+        state, roster = self._state, self._roster
+        return cannot_stop(state, roster, now_s) and waits_in_its_loop(state, roster, now_s)
 
     def _had_a_false_start(self) -> bool:
         """Whether a restart has found its store's port taken, and there is another to try."""

@@ -10,6 +10,7 @@ from firstfault.job.hostlist import MAX_HOSTS, brief
 from firstfault.job.view import Checkpoint
 from firstfault.observe.roster import Roster
 from firstfault.records import Record, Request
+from firstfault.recovery.ending import stopped
 from firstfault.recovery.evictions import is_worth_a_wait, may_need_a_save, waiting_hosts
 from firstfault.recovery.planner import Planner
 from firstfault.recovery.retries import Hold
@@ -121,7 +122,7 @@ def _stop(request: records.StopJob, state: JobState, roster: Roster) -> Record:
         return records.End("failed", roster.checkpoint, failure=request.failure)
     # A job that cannot regroup has no vote at which to stop, and a stuck one gets to none.
     if request.now or not state.job.elastic or state.job.policy.observe_only:
-        return records.End("stopped", roster.checkpoint)
+        return stopped(state, roster)
     if state.view.stopping:
         return records.Note("stop", "the job was stopping already")
     return records.Stop()

@@ -212,7 +212,7 @@ class Session:
         ):
             self._console.say("that job's ranks here were an earlier command's; this one ran none")
             return FAILED
-        return 0 if self._state.ended in SUCCESSES else FAILED
+        return 0 if self._state.ended in SUCCESSES and not self._state.failure else FAILED
 
     async def _read(self) -> bool:
         if (own := self._terms.coordinator) and own.has_lost_its_folder:

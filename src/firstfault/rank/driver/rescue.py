@@ -47,7 +47,7 @@ class Rescue:
         # A rank that has applied no step since it last copied the state may hold half of a copy.
         is_whole = state.applied > max(state.since, 0)
         is_due = state.applied not in self._asked and len(self._asked) < MAX_SAVES
-        if is_due and is_whole and self._script.waits == "offer" and not self._is_over:
+        if is_due and is_whole and self._script.can_save and not self._is_over:
             self._asked.add(state.applied)
             self._votes[state.applied] = None
             self._is_free |= not is_in_a_sum

@@ -1,0 +1,48 @@
+# Survivors held steps, and the job went back past them
+
+**Found by** an independent model tester (growth-1), and by reading every way to a full restart after that.
+
+**How it showed.** Two replicas were both needed. The writer died in the save of a `stop`. The ledger said "replica 1 holds step 50, and is
+saving it", the job restarted from step 0, stopped at step 1, and `stop` exited 0.
+
+**Cause.** The save before a restart had been added for one case at a time, at both of its ends. The coordinator asked a member only for
+`below_min_replicas`, and a rank answered only while it offered a gradient.
+
+| Where steps were lost | Now |
+|---|---|
+| The survivor waits at a loop's end: a stop, the last save, an epoch's end | It saves there too. Not in the wait after the script's last lines, which may have changed the state |
+| The restart is for `no_root`, or any other reason | Every full restart of a verdict asks a member, if one is held up only by its twins |
+| A rank asked for the restart | So does that. No verdict holds the request open, so the record says `for_script` |
+| The highest replica was asked, though it was the one that waited for a file | Those that wait only across replicas are asked first |
+| A stop gave the save only as long as the unsaved steps had taken, and none for under a second of them | A stop repeats no work, so it waits for the time-out, and up to 10 minutes while the save goes on |
+| The passes change weights | Those are copied at each top, and the copies are saved |
+
+On real processes, with the writer killed 2 s into an 8 s save:
+
+| | Trained | Saved |
+|---|---|---|
+| Before | 50 | 1 |
+| Killed | 52 | 52 |
+| With an Xid | 51 | 51 |
+
+**Asking every member for `no_root`** was the first draft, and is one line. But when all ranks wait on dead storage nobody can answer, and
+the restart would wait a second time-out. So a member is asked then only if no rank of it is late in its own code or inside its replica.
+
+**The copies of weights** cost their memory again, and one copy on the device in each step, only in jobs of several replicas whose passes change
+weights. A snapshot for a twin already needed as much. The save writes the copy over the weight and puts the other value back, from host
+memory, so that sharded weights and views stay what they are. In the one attempt in which passes first change a weight, no copy exists
+yet, and the replica declines as before. It has not run on a GPU.
+
+**A stop that saved less** now says so in its `End` record, from which `stop`, `run` and the batch script all fail. Comparing the
+status's step with its checkpoint would miss the case that was found, since a restart sets both back. So the state keeps the furthest step
+of any entry since the `Stop`. We kept the reason `stopped`: `failed` would page somebody for a job that they have just ended.
+
+**Evicted replicas are still not asked.** We tried that for a job of one replica. But an operator may evict a host because it is stuck or
+distrusted, and `evict` says beforehand to which checkpoint the job would go back.
+
+**Under a pause**, `stop` [used to wait for `resume`](two-more-stops-that-did-not-end.md), and the first fix of that ended ranks that could still have
+saved. This one ends nothing until the last step is saved and no rank is in its script's own lines. It asks for the save only once no
+vote can pass: a member's process is dead and cannot sit out, or nothing has moved for the time-out.
+
+**Tests.** `tests/pytorch/test_saves.py` on real processes, `tests/rank/test_rescue.py`, and those from `test_and_though_a_spare_is_free` on in
+`tests/decider/test_between_jobs.py`. `tests/decider/test_rollbacks.py` has the restarts for no root and for a script.
