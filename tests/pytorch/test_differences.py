@@ -12,14 +12,21 @@ SCRIPT = """
 has = sys.argv[2:].__contains__
 optimizer = torch.optim.SGD(model.parameters(), 0.01, momentum=0.5)
 job.track(model, optimizer)
+
+def await_the_writer():
+    # Until its checkpoint counts, or it has looked again and again for a twin's digest.
+    looks = []
+    sys.addaudithook(lambda event, its: event == "os.listdir" and looks.append(str(its[0])))
+    wait_for(lambda: view().recorded or sum(each.endswith("step-10") for each in looks) > 8)
+
 for step in job.steps(10 if has("ends there") else 16):
     with step:
         if has("all die") and step.number == 10 and not job.generation:
-            await_checkpoint(10)
+            await_the_writer() if has("twins lag") else await_checkpoint(10)
             die_once()
         model(torch.ones(2) * step.batch).sum().backward()
     if has("twins lag") and (job.replica, job.step, job.generation) == (1, 10, 0):
-        await_checkpoint(10)
+        await_file("died-0")
         die_once()
     is_due = step.committed and (job.replica, job.step) == (has("twin"), int(sys.argv[1]))
     if is_due and (has("always") or not job.generation):
@@ -43,7 +50,6 @@ def test_nor_is_it_loaded_if_the_job_dies_before_its_next_vote(job, hosts):
     assert job(SCRIPT, 10, "all die", hosts=hosts).notes[0]["weight"] < 100
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like any sound checkpoint")
 def test_nor_if_it_dies_before_any_twin_has_come_to_that_step(job):
     assert job(SCRIPT, 10, "all die", "twins lag").notes[0]["weight"] < 100
 

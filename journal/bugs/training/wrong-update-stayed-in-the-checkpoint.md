@@ -27,10 +27,16 @@ loop's last step, whose save comes before the vote to leave.
 **Cost.** Two more hashes of the state for each checkpoint, in its writer and two twins, and two small files for each shard. Of two replicas that
 differ, the twin may be the wrong one, and a sound checkpoint is then passed over.
 
-**Still open.** If the job dies before any twin has come to that step, the folder holds only the writer's word. So does that of a sound job that
-dies there, or whose writer trains alone. To pass over all those would lose a saved checkpoint at an ordinary fault. Loops whose passes change
-weights leave no digest either, since sound twins may differ at a top.
+**A job that dies before any twin has come to that step** left only the writer's word in the folder, as a sound job that dies there does.
+Passing all those over at the load would lose checkpoints that had been confirmed, perhaps with their elders pruned. So the shard is now
+written as before, and gets its name only once a twin's digest is beside it, a vote has passed on that state, or the replica is asked to save
+before a restart. A writer that trains alone waits for nothing. This is not the option above that we feared: twins leave their digests at the
+top of the step, so a hang or a crash in it loses no checkpoint. Only loops whose passes change weights wait for the vote, as they have no digest.
+
+We first thought of a marker file that made a whole folder count as incomplete. But votes also tell the ledger of checkpoints, so the ledger
+and the folder could have disagreed, and a rerun after a `stop` would have gone back. Holding the link leaves one meaning of "complete".
+A save with no room for a copy is written by the same thread while training waits for the write alone, or the writer could not get to the vote.
 
 **Tests.** `test_a_wrong_update_in_the_writer_is_not_saved`, `test_nor_is_it_loaded_if_the_job_dies_before_its_next_vote`,
-`test_one_odd_twin_of_two_costs_no_checkpoint`, `test_a_rerun_is_refused_a_disputed_checkpoint_at_a_loops_end`, and the expected failure
+`test_one_odd_twin_of_two_costs_no_checkpoint`, `test_a_rerun_is_refused_a_disputed_checkpoint_at_a_loops_end`, and
 `test_nor_if_it_dies_before_any_twin_has_come_to_that_step`.

@@ -130,6 +130,10 @@ class Driver:
         """The replica that does, unless a regroup has yet to settle that."""
         return min(self._stepping.working, default=None)
 
+    def is_cleared(self, step: int) -> bool:
+        """Whether that step's state needs no twin's word before a checkpoint of it counts."""
+        return step <= self._script.saves.cleared
+
     @property
     def is_overtaken(self) -> bool:
         """Whether the job has left the loop that the script is in, or is about to enter."""
@@ -163,6 +167,8 @@ class Driver:
 
     def applied(self, save: bool = False) -> list[Effect]:
         self._script.applied()
+        if len(self._stepping.working) == 1:
+            self._script.saves.cleared = self.step
         if self.writes_checkpoints and (save or self.step % self._checkpoint_steps == 0):
             self._exchange.effects += self._script.saves.ask(self.step)
         return self._advance()

@@ -49,7 +49,7 @@ class Rescue:
         is_due = state.applied not in self._asked and len(self._asked) < MAX_SAVES
         if is_due and is_whole and self._script.can_save and not self._is_over:
             self._asked.add(state.applied)
-            self._votes[state.applied] = None
+            self._votes[state.applied], saves.cleared = None, state.applied
             self._is_free |= not is_in_a_sum
             self._exchange.effects += saves.ask(state.applied)
         for step in list(filter(saves.is_answered, self._votes)):

@@ -10,6 +10,8 @@ class Saves:
     def __init__(self) -> None:
         self.complete: Checkpoint | None = None
         self.written = NOTHING  # the latest step of which this rank's shard is durable
+        # The latest step whose state a vote has passed, or that no twin is left to check.
+        self.cleared = NOTHING
         self._asked = self._answered = NOTHING
 
     def ask(self, step: int) -> list[Effect]:

@@ -8,6 +8,9 @@ A thread of its own writes and prunes, one task at a time, so training waits onl
 copied, or for the save before. A checkpoint counts as soon as any rank sees it whole: its writers
 look when they have written, and a few others at each new view, in case a writer has died.
 
+A shard gets its name only once a twin has left its digest of that step, or the driver has cleared
+the step. Until then the writer's update may be wrong, with nothing in the folder to show it.
+
 Each `view` is the one that the rank acts in. Only `show` may be called off the training thread.
 """
 
@@ -15,6 +18,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import BinaryIO
 
@@ -42,6 +46,9 @@ RECORD_WAIT_S = 10.0  # at the job's end, for the ledger to hear of the last che
 RECORD_POLL_S = 0.05
 FAILING_WAIT_S = 1.0  # a failing rank's twins wait for its death, so it spares a save only this
 
+LONGEST_POLL_S = 0.5
+
+DIGESTS = "next-digest-a", "next-digest-b"  # two twins' of a checkpoint's state
 UPDATE = "next-update"  # the name of a checkpoint's record of that
 IDLE_LINES = "next-idle"  # says that the rest of its phase has run, and changed nothing
 LINES = "next-lines"  # says that it has run, and is empty unless it changed a `state_dict`
@@ -53,6 +60,10 @@ class Late(Struct):
     metrics: dict[str, float] = {}
     own: dict[int, bytes] = {}  # by loop, its own state, if that had moved after `reduce()`
     is_to_stop: bool = False
+
+
+class _Unchecked(Exception):
+    """A save is given up, since no twin has come to its step."""
 
 
 class Checkpoints:
@@ -80,6 +91,8 @@ class Checkpoints:
         self._awaits_ledger = False  # it could prune more, if the ledger had caught up
         self._pruned_by: Checkpoint | None = None
         self._task = threading.Thread()
+        self._is_written, self._gives_up = threading.Event(), threading.Event()  # of that task
+        self._is_written.set()
         self._error: Exception | None = None  # of a task, for the training thread to raise
         self._folder.check_seen(self._ordered())
 
@@ -243,17 +256,20 @@ class Checkpoints:
         self, view: View, step: int, state: Callable[[], Snapshot], is_last: bool, by_break: bool
     ) -> None:
         """Tells the driver once it is done. After a loop's last, there is nothing to go on with."""
-        self.wait()
+        self._end_task()
         self._is_at_an_end = is_last
         if self._saved_step == step:
             return self._runtime.tell(self._runtime.driver.saved, step, True)
         own, self._begun_step = state(), step
         copy = None if is_last else memory.stage(own, self._runtime.job.ranks_per_host)
-        if copy is None:
+        if copy is None and self._runtime.driver.is_cleared(step):
             with self.on_storage():
-                self._save(view, step, own.write, by_break)
-        else:
-            self._begin(lambda: self._save(view, step, copy.write, by_break))
+                return self._save(view, step, own.write, by_break)
+        write = partial(self._write_and_hold, view, step, (copy or own).write)
+        self._begin(lambda: self._save(view, step, write, by_break))
+        if copy is None:
+            self.wait()
+        return None
 
     def decline(self, step: int, why: str) -> None:
         """In place of `save`, so that sound checkpoints are not pruned for one that is not."""
@@ -261,14 +277,15 @@ class Checkpoints:
         self._runtime.tell(self._runtime.driver.saved, step, False)
 
     def wait(self) -> None:
-        if self._task.is_alive():
+        """Until a save has been written. It may then still await a twin, or this rank's vote."""
+        if not self._is_written.is_set():
             with self.on_storage():
-                self._task.join()
+                self._is_written.wait()
         self._raise_error()
 
     def finish(self, view: View) -> None:
         """Before the process exits, so that the job leaves no more than it was to keep."""
-        self.wait()
+        self._end_task()
         self._is_at_an_end = False
         self._prune(view)
         deadline_s = time.monotonic() + RECORD_WAIT_S
@@ -321,9 +338,33 @@ class Checkpoints:
                 task()
             except Exception as error:
                 self._error = error
+            finally:
+                self._is_written.set()
 
+        self._is_written.clear()
+        self._gives_up.clear()
         self._task = threading.Thread(target=run, name="checkpoints", daemon=True)
         self._task.start()
+
+    def _end_task(self) -> None:
+        if self._task.is_alive():
+            self._gives_up.set()
+            with self.on_storage():
+                self._task.join()
+        self._raise_error()
+
+    def _write_and_hold(self, view: View, step: int, write: Stream, file: BinaryIO) -> None:
+        write(file)
+        poll_s = RECORD_POLL_S / 16
+        while not self._is_checked(view, step):
+            if self._gives_up.is_set():
+                raise _Unchecked
+            self._is_written.set()
+            self._gives_up.wait(poll_s := min(2 * poll_s, LONGEST_POLL_S))
+
+    def _is_checked(self, view: View, step: int) -> bool:
+        is_cleared = self._runtime.driver.is_cleared(step)
+        return is_cleared or self._folder.has_next(view, step, DIGESTS)
 
     def _raise_error(self) -> None:
         if self._error:
@@ -333,7 +374,7 @@ class Checkpoints:
         if self.trouble:  # there may be room only without what the failed saves left
             with suppress(OSError, Unusable):
                 self._folder.clear_failed(view, step)
-        with self._reporting(f"the checkpoint of step {step} was not saved"):
+        with suppress(_Unchecked), self._reporting(f"the checkpoint of step {step} was not saved"):
             generation, host = self._assignment.generation, self._assignment.host
             replaces = step == self.doubted_step
             self._folder.save(
