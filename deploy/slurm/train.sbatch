@@ -27,6 +27,7 @@ elastic=false # true if train.py uses firstfault.torch
 # A restart runs train.py from its top. If it does not resume, it would write over its checkpoints.
 restarts=0 # 3 is a good number for one that does
 if $elastic; then restarts=3; fi
+export FIRSTFAULT_SIGTERM_GRACE_S=10 # an elastic rank waits so long to be asked for a checkpoint
 mapfile -t nodes < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
 placed=$((${#nodes[@]} - spares))
 
@@ -178,11 +179,17 @@ save_in_time() {
 
 # If this script's node is set down while it runs, Slurm kills the script and ends the allocation.
 # shellcheck disable=SC2317
-requeue_if_set_down() {
+is_set_down() {
   [[ $(record "$SLURM_JOB_ID") =~ [[:space:]]ExitCode=0:9.*BatchHost=([^[:space:]]+) &&
-    $(scontrol show node "${BASH_REMATCH[1]}") == *State=DOWN* ]] || return 0
+    $(scontrol show node "${BASH_REMATCH[1]}") == *State=DOWN* ]]
+}
+# shellcheck disable=SC2317
+save_and_requeue() { # within Slurm's KillWait, of which the requeue needs a little
+  local wait=30
+  if [[ $(scontrol show config) =~ KillWait\ +=\ ([0-9]+) ]]; then wait=${BASH_REMATCH[1]}; fi
   if runs; then
-    firstfault stop --yes --wait 0 --failed="Slurm ended the allocation, whose first node was set down"
+    { $elastic && firstfault stop --yes --wait $((wait * 2 / 3)); } ||
+      firstfault stop --yes --wait 0 --failed="Slurm ended the allocation, whose first node was set down"
   elif [[ $job && $(say headline) != *"(terminated)"* ]]; then
     return
   fi
@@ -230,8 +237,13 @@ task() {
       return 1
     fi
   done
-  if [[ ${deputy:-} ]]; then
-    requeue_if_set_down
+  if { $elastic || [[ ${deputy:-} ]]; } && is_set_down; then
+    if $elastic; then # the same signal has ended the agent, and a save needs it
+      FIRSTFAULT_SLURM_TASK=$$ firstfault agent --host "$SLURMD_NODENAME" -- "$@" &
+    fi
+    if [[ ${deputy:-} ]]; then save_and_requeue; elif $elastic; then await_the_end true; fi
+    if $elastic; then kill $!; fi
+  elif [[ ${deputy:-} ]]; then
     stop_if_headless
   fi
   while has_ranks; do sleep 0.2; done
@@ -245,7 +257,7 @@ make_way
 if [[ $reason ]]; then give_up "$reason"; fi
 export elastic restarts own
 export -f say look runs record is_superseded stop_now is_preempted await_the_end save_in_time \
-  requeue_if_set_down stop_if_headless free_the_nodes task
+  is_set_down save_and_requeue stop_if_headless free_the_nodes task
 srun --ntasks-per-node=1 --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0 \
   bash -c 'task "$@"' task "${script[@]}" &
 agents=$!

@@ -307,9 +307,16 @@ def test_a_slow_majority_is_waited_for(url, tmp_path):
     assert submit(env).returncode == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SIGTERM has ended the ranks")
+def test_a_save_that_fails_there_ends_the_job_as_failed_before_the_requeue(url, tmp_path):
+    agent = "[ $1 = agent ] && kill $PPID && exit"
+    start = "[ $1 = start ] && echo start >>calls && exec /bin/sleep 60"
+    firsts = {"firstfault": f'{agent}\n{start}\n[ "$4" = 20 ] && exit 1'}
+    stop, requeue = calls_once_the_script_is_killed(tmp_path, "0:9 State=DOWN", True, "", firsts)
+    assert "--failed=Slurm ended the allocation" in stop and requeue == "requeue 7"
+
+
 def test_a_job_whose_first_node_was_set_down_is_asked_to_save(url, tmp_path):
-    assert "stop --yes --wait 0" in calls_once_the_script_is_killed(
+    assert "stop --yes --wait 20" in calls_once_the_script_is_killed(
         tmp_path, "0:9 State=DOWN", True
     )
 

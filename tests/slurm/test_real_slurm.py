@@ -74,11 +74,15 @@ def test_a_job_that_is_cancelled_after_it_lost_its_first_node_has_ended(partitio
 def test_a_job_whose_first_node_is_set_down_is_requeued_and_resumes(partition):
     job = partition.submit(steps=200)
     partition.until("a checkpoint is recorded", lambda: partition.status()["checkpoint_step"])
+    partition.trains([0, 1])
     down_s = time.monotonic()
     partition.slurm("scontrol", "update", "nodename=h0", "state=down", "reason=test")
     partition.until("the job completes", lambda: partition.state(job) == "COMPLETED")
     assert min(each.step for each in partition.begun(down_s)) > 0
-    assert (partition.named(), partition.aside()) == ([], {})
+    steps = [each.step for each in partition.begun() if each.rank == 1]
+    assert steps == sorted(steps), "the job went back"
+    # Slurm killed that node's rank while its twin trained on, as it does on any node.
+    assert (partition.named(), partition.aside()) == ([["h0"]], {"h0": "suspect"})
 
 
 def test_a_requeued_job_resumes_with_nobody_blamed(partition):
