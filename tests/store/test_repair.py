@@ -1,5 +1,4 @@
 import msgspec
-import pytest
 
 from firstfault.effects import Send
 from firstfault.store.repair import Repair, RepairMessage, Stock, Survey
@@ -142,16 +141,12 @@ def test_a_survey_can_be_sent_however_many_coordinators_there_have_been():
     assert msgspec.msgpack.decode(msgspec.msgpack.encode(survey), type=Survey) == survey
 
 
-@pytest.mark.parametrize(
-    "waits",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="no copy is left"))],
-)
-def test_two_disks_of_three_are_replaced_in_turn_and_no_batch_is_lost(waits):
+def replace_two_disks_in_turn(batches, waits):
     group = Gateways({"c0": [], "c1": [], "c2": []})
     group.settle()
     for name in ("c0", "c1"):  # they acknowledged these, which have yet to reach c2
-        group.disks[name] += BATCHES
-        for each in BATCHES:
+        group.disks[name] += batches
+        for each in batches:
             group.stores[name].held.add(each)
     for name in ("c0", "c1"):
         group.disks[name].clear()
@@ -159,5 +154,19 @@ def test_two_disks_of_three_are_replaced_in_turn_and_no_batch_is_lost(waits):
         assert name in group.repairs[name].unrepaired()
         if waits:
             group.settle()
-    group.settle()
+    return group
+
+
+def test_two_disks_of_three_are_replaced_in_turn_and_no_batch_is_lost():
+    group = replace_two_disks_in_turn(BATCHES, waits=True)
     assert [len(disk) for disk in group.disks.values()] == [len(BATCHES)] * 3
+
+
+def test_if_the_first_is_still_unrepaired_a_batch_of_those_two_is_as_if_never_sent():
+    def left(batches):
+        group = replace_two_disks_in_turn(batches, waits=False)
+        assert {"c0", "c1"} <= set(group.repairs["c1"].unrepaired())
+        group.settle()
+        return group.disks, [each.unrepaired() for each in group.repairs.values()]
+
+    assert left(BATCHES) == left([]) == ({"c0": [], "c1": [], "c2": []}, [(), (), ()])

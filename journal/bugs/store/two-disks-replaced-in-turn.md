@@ -18,8 +18,8 @@ the only copies, and the first cannot be repaired from anywhere but the second. 
 What can be done is to never call the first disk sound too soon. `/healthz` and `status` wait for its repair, and
 [so does `recover`](../ledger/a-disk-called-whole-too-soon.md).
 
-**Test.** `test_two_disks_of_three_are_replaced_in_turn_and_no_batch_is_lost` in `tests/store/test_repair.py`. In its expected failure all three
-disks are empty after the second wipe, whichever batches had been acknowledged.
+**Test.** `test_two_disks_of_three_are_replaced_in_turn_and_no_batch_is_lost` in `tests/store/test_repair.py`. The test after it wipes the second disk too soon, and
+all three coordinators are then in the same state whether or not the batches had ever been sent.
 
 **An attempt.** We had each agent keep its last 1,024 acknowledged batches in memory, and send them again on every new connection. On real processes, with c2 down, a host logged 50 lines, and the disks of c0 and c1 were then wiped together.
 
