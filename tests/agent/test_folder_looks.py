@@ -34,3 +34,16 @@ def test_a_spare_tells_of_the_latest_complete_one_of_its_lineage(tmp_path, has_r
     driver.do("on_checkpoint", *asyncio.run(found_by(look)))
     driver.wait(1)
     assert driver.beat.checkpoint == (None if has_restarted else Checkpoint(0, 10))
+    assert (driver.beat.looked_s is None) == has_restarted
+
+
+def test_a_look_that_finds_nothing_is_told_of_too_for_a_moment(tmp_path):
+    driver = Driver(host="s0")
+    driver.do("on_message", "c0", orders())
+    effects = driver.do("on_message", "c0", Ask(look_in=bytes(tmp_path)))
+    (look,) = (each for each in effects if isinstance(each, LookInFolder))
+    driver.do("on_checkpoint", *asyncio.run(found_by(look))[:3], 30.0)
+    driver.wait(1)
+    assert driver.beat.checkpoint is None and 30 <= driver.beat.looked_s <= 31
+    driver.wait(3)
+    assert driver.beat.looked_s is None

@@ -72,6 +72,18 @@ def test_an_eviction_goes_on_waiting_if_only_this_coordinator_misses_the_trainer
     assert plans(site) == [("partial", (0, 1))]
 
 
+def test_an_eviction_gets_no_plan_while_no_agent_could_hear_of_it():
+    site = Site.training()
+    site._hosts, hosts = [], site._hosts
+    site.wait(3)
+    site.ask(records.Evict(("h2",)))
+    site.wait(30)
+    assert (list(site.state.aside), plans(site)) == (["h2"], [])
+    site._hosts = hosts
+    site.wait(4)
+    assert [(plan.replicas, plan.parked) for plan in site.state.plans] == [((1,), ())]
+
+
 def test_a_healing_host_that_only_this_coordinator_misses_gets_all_its_time():
     site = Site.training(pp=1)
     site.break_gpu("h1")

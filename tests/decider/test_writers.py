@@ -81,16 +81,22 @@ class WithAFolder(Site):
     def __init__(self):
         super().__init__(pp=3, spares=6)
         self.saved, self.found, tick = None, {}, self._decider.tick
+        self.listing_s, self.looks = 0.0, {}  # by host: since when, and what it will find
+        self.looked = {}  # when each host's latest look that has ended began
 
         def look(now):
             for each in tick(now):
                 if isinstance(each.message, Ask) and each.message.look_in == b"/run-7":
-                    self.found[each.to] = self.saved
+                    self.looks.setdefault(each.to, (now.mono_s, self.saved))
 
         self._decider.tick = look
 
     def _beat(self, host):
         beat = super()._beat(host)
+        if host in self.looks and self._now_s - self.looks[host][0] >= self.listing_s:
+            self.looked[host], self.found[host] = self.looks.pop(host)
+        if host in self.looked:
+            beat = replace(beat, looked_s=self._now_s - self.looked[host])
         path = b"/run-7" if beat.duties else b""
         return replace(beat, checkpoint_path=path, checkpoint=self.found.get(host))
 
@@ -112,20 +118,46 @@ def test_nobody_looks_in_the_folder_while_its_writers_are_heard():
     assert site.found == {}
 
 
-UNTOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody knows the folder")
+@pytest.mark.parametrize("listing_s", [20, 1000])
+def test_the_plan_waits_for_a_folder_that_is_slow_to_list_but_not_for_ever(listing_s):
+    site = WithAFolder.training()
+    site.saved, site.listing_s = Checkpoint(0, 5), listing_s
+    site.lose_agent("h0")
+    site.break_gpu("h1", "h3")
+    site.wait(min(listing_s, site.job.policy.join_timeout_s))
+    assert site.state.plans[0].restore == (site.saved if listing_s == 20 else None)
 
 
-@pytest.mark.parametrize("is_told", [True, pytest.param(False, marks=UNTOLD)])
-def test_a_checkpoint_is_loaded_though_the_jobs_first_step_was_never_heard_of(is_told):
+def never_heard_to_join(checkpoints=""):
     site = WithAFolder()
-    if not is_told:
-        site._beat = lambda host: replace(WithAFolder._beat(site, host), checkpoint_path=b"")
+    site._beat = lambda host: replace(WithAFolder._beat(site, host), checkpoint_path=b"")
     site.wait(4)
-    site.saved = Checkpoint(0, 5)
+    site.stop()
+    site.start(checkpoints=checkpoints)
+    return site
+
+
+def lose_all_replicas(site):
     site.lose_agent("h0")
     site.wait(3)
     site.break_gpu("h1", "h3")
-    assert site.state.plans[-1].restore == site.saved
+    return site.state.plans[-1]
+
+
+@pytest.mark.parametrize("is_told", [True, False], ids=["by its ranks", "by its file"])
+def test_a_checkpoint_is_loaded_though_the_jobs_first_step_was_never_heard_of(is_told):
+    site = WithAFolder() if is_told else never_heard_to_join("/run-7")
+    site.wait(4)
+    site.saved = Checkpoint(site.state.view.lineage, 5)
+    assert lose_all_replicas(site).restore == site.saved
+
+
+def test_in_a_folder_that_nobody_has_named_one_from_before_the_plan_looks_like_one_from_after():
+    before, after = never_heard_to_join(), never_heard_to_join()
+    before.saved = Checkpoint(before.state.view.lineage, 5)
+    plans = [lose_all_replicas(before), lose_all_replicas(after)]
+    after.saved = before.saved  # by ranks that the plan has replaced, and that did not hear of it
+    assert plans[0] == plans[1] and (plans[0].restore, plans[0].or_later) == (None, False)
 
 
 @pytest.mark.parametrize("request_", [records.FullRestart("asked"), records.Evict(("h1", "h3"))])

@@ -8,6 +8,7 @@ from firstfault.job.view import Checkpoint, View
 from firstfault.rank.driver import effects
 from firstfault.rank.driver.core import Driver
 from firstfault.rank.fence import Sender
+from tests.rank.twins import Twins
 
 
 def of(kind, made):
@@ -40,24 +41,6 @@ def test_a_rank_that_is_asked_in_a_sum(is_held):
     ids=["at a loop's end", "for its checkpoint", "after the script's last lines"],
 )
 def test_a_rank_that_waits_to_leave_saves_only_the_state_that_its_loop_left(how, saves):
-    job = Job(hosts=("h0", "h1"), ranks_per_host=1, dp=2)
-    drivers = [Driver(Topology(job), Sender(n, 0, n), View(), f"h{n}", 100) for n in (0, 1)]
-
-    def carry_out(driver, made):
-        for each in made:
-            if isinstance(each, effects.Post):
-                for _, rank in each.to:
-                    carry_out(drivers[rank], drivers[rank].receive(each.message))
-            elif isinstance(each, effects.Form):
-                carry_out(driver, driver.introduce(each.group, b""))
-            elif isinstance(each, effects.Connect):
-                carry_out(driver, driver.formed(each.group))
-            elif isinstance(each, effects.Reduce):
-                carry_out(driver, driver.reduced(each.group))
-
-    for call in (lambda driver: driver.start(6), Driver.offer, Driver.applied):
-        for driver in drivers:
-            carry_out(driver, call(driver))
-    twin = drivers[1]
+    twin = Twins().drivers[1]
     assert twin.step == 7 and not of(effects.Save, twin.leave(**how))
     assert of(effects.Save, twin.learn(View(number=1, rescuer=1))) == [effects.Save(7)] * saves

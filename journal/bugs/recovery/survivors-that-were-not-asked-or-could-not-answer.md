@@ -24,6 +24,7 @@ On real processes, with the writer killed 2 s into an 8 s save:
 | Before | 50 | 1 |
 | Killed | 52 | 52 |
 | With an Xid | 51 | 51 |
+| With its power cut | 52 | 52 |
 
 **Asking every member for `no_root`** was the first draft, and is one line. But when all ranks wait on dead storage nobody can answer, and
 the restart would wait a second time-out. So a member is asked then only if no rank of it is late in its own code or inside its replica.
@@ -37,6 +38,10 @@ yet, and the replica declines as before. It has not run on a GPU.
 status's step with its checkpoint would miss the case that was found, since a restart sets both back. So the state keeps the furthest step
 of any entry since the `Stop`. We kept the reason `stopped`: `failed` would page somebody for a job that they have just ended.
 
+**A joiner that nobody hears** may have copied the whole state just before its last twin died. The plan took it for one that had not. The
+evidence is the same only until its agent is back, so the plan now waits for that, for as long as the restart would cost and at most
+`policy.join_timeout_s`. "Not heard" had to mean "not since the verdict": the first draft took a heartbeat from before the copy for an answer.
+
 **Evicted replicas are still not asked.** We tried that for a job of one replica. But an operator may evict a host because it is stuck or
 distrusted, and `evict` says beforehand to which checkpoint the job would go back.
 
@@ -45,4 +50,4 @@ saved. This one ends nothing until the last step is saved and no rank is in its 
 vote can pass: a member's process is dead and cannot sit out, or nothing has moved for the time-out.
 
 **Tests.** `tests/pytorch/test_saves.py` on real processes, `tests/rank/test_rescue.py`, and those from `test_and_though_a_spare_is_free` on in
-`tests/decider/test_between_jobs.py`. `tests/decider/test_rollbacks.py` has the restarts for no root and for a script.
+`tests/decider/test_between_jobs.py`. `tests/decider/test_rollbacks.py` has the restarts for no root and for a script, and `test_joiners.py` beside it the joiner.

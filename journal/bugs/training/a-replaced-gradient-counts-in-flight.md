@@ -14,4 +14,10 @@ The gradient was computed on the job's state and screened as any other, and noth
 **What failed.** We made a regroup throw away a sum that no survivor had decided. The exhaustive search found a fork at step 1, with one
 change of view. `test_it_forks_when_a_sum_that_all_survivors_hold_is_thrown_away` keeps that result.
 
-**Tests.** `test_a_replaced_replicas_gradient_does_not_count_in_the_step_in_flight`, an expected failure.
+**A replica that was seen to train on for 25 steps after its eviction** had the same cause, drawn out: every agent was cut off from the
+coordinators. The fence was sound, and nobody had heard of it. To the ranks that is a job with no quorum, which must train on, and only a
+lease on each step could stop it. What we could mend is the plan itself. Made by a coordinator that heard no host, it could be carried out by
+nobody, and it parked the replica, since no spare looked ready. Such an eviction now waits for its plan. A cut just after a plan remains.
+
+**Tests.** `tests/rank/test_step_in_flight.py` runs both executions on real drivers, and finds the survivor's effects equal. It also shows
+that one member's hearing is enough. `test_an_eviction_gets_no_plan_while_no_agent_could_hear_of_it` has the eviction.

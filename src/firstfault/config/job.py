@@ -120,6 +120,7 @@ class JobTable(ShapeTable):
     spares: Hostlist = ()
     elastic: bool = False  # an unchanged script that is taken for elastic would look hung
     code: str = _JOB.code
+    checkpoints: str = _JOB.checkpoints
 
     def with_tables(self, timing: TimingTable, policy: PolicyTable) -> Job:
         """As under torchrun, an unchanged script gets only the timer and restarts asked for."""
@@ -138,6 +139,8 @@ class JobTable(ShapeTable):
         for key, names in (("hosts", self.hosts), ("spares", self.spares)):
             if repeated := [name for name, times in Counter(names).items() if times > 1]:
                 yield key, f"lists {hostlist.brief(repeated)} more than once"
+        if self.checkpoints and not (self.checkpoints[0] == "/" and self.checkpoints.isprintable()):
+            yield "checkpoints", "must be an absolute path"
         if both := set(self.hosts).intersection(self.spares):
             yield "spares", f"{hostlist.brief(both)} cannot be both in the job and spare"
 

@@ -43,6 +43,11 @@ def may_need_a_save(state: JobState, plan: Plan | Hold | None) -> bool:
     return bool(state.replicas.sitting) or plan.escalation == "below_min_replicas"
 
 
+def would_go_unheard(roster: Roster, plan: Plan | Hold | None, now_s: float) -> bool:
+    """Whether a replica that this plan replaces would train on, since no agent could be told."""
+    return isinstance(plan, Plan) and plan.scope == "partial" and roster.is_deaf(now_s)
+
+
 def _may_move_unseen(state: JobState, roster: Roster, now_s: float) -> bool:
     blind_s = BLIND_S + roster.motion.step_s(roster.timing)
     just_back = (host for host in state.places if roster.followed_s(host, now_s) < blind_s)
@@ -79,6 +84,8 @@ class WaitingEvictions:
             self._since_s, self._is_renewed, is_patient = now_s, True, True
         if is_patient and is_worth_a_wait(state, self._roster, plan, hosts, now_s):
             return Hold("other replicas have yet to get the state")
+        if would_go_unheard(self._roster, plan, now_s):
+            return Hold("no host is heard")
         held = [incident.verdict for incident in state.held()]
         if isinstance(plan, Plan) and (save := self._rescues.wanted(held, plan, supply, now_s)):
             is_asked = state.view.rescuer == save.replica

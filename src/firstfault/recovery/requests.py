@@ -11,7 +11,12 @@ from firstfault.job.view import Checkpoint
 from firstfault.observe.roster import Roster
 from firstfault.records import Record, Request
 from firstfault.recovery.ending import stopped
-from firstfault.recovery.evictions import is_worth_a_wait, may_need_a_save, waiting_hosts
+from firstfault.recovery.evictions import (
+    is_worth_a_wait,
+    may_need_a_save,
+    waiting_hosts,
+    would_go_unheard,
+)
 from firstfault.recovery.planner import Planner
 from firstfault.recovery.retries import Hold
 from firstfault.recovery.state import JobState
@@ -82,7 +87,8 @@ def resolve(
             plan = _acting(state, planner, not state.paused).for_eviction(request.hosts, reason)
             _keep_room_for(waiting_hosts(state), request.hosts, planner)
             holders = [host for host in request.hosts if host in state.places]
-            waits = may_need_a_save(state, plan) and not state.paused
+            waits = may_need_a_save(state, plan) or would_go_unheard(roster, plan, now_s)
+            waits &= not state.paused
             if waits or not holders or is_worth_a_wait(state, roster, plan, holders, now_s):
                 plan = None
             return records.Evict(request.hosts, reason, _unless_held(plan))

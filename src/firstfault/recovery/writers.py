@@ -4,7 +4,7 @@ Only the folder knows of it, and the folder cannot tell when a plan was made. Tw
 checkpoint is from before the plan, with no clock:
 
 - Another host has seen it there. While a writer is silent, other hosts' agents are asked to look.
-  A plan waits for that, unless every writer has been heard since its verdict or request.
+  A plan waits for one look to end, unless every writer has been heard since its verdict or request.
   A coordinator that hears no host learns of no look, so it makes no such plan.
 - Its writers had ended. Each signs its checkpoint, and a plan that follows a reboot lists those
   whose agents have said so. A host that is silent may be running still, so it is not listed.
@@ -52,20 +52,36 @@ class Lookouts:
         return f"{name_hosts(silent)} may have just saved a checkpoint" if silent else ""
 
     def _awaited(self, since_s: float, now_s: float) -> list[str]:
-        """The writers that have been silent since then, and too briefly for any look to be over."""
+        """The writers that have been silent since then, with no look made in all that silence."""
         state, roster = self._state, self._roster
-        limit_s = roster.patience_s + LOOK_BEATS * roster.timing.heartbeat_s
         writers = filter(state.runs_ranks, state.writers) if state.job.elastic else ()
-        silent = [
-            host for host in writers if now_s - since_s < roster.silent_s(host, now_s) < limit_s
-        ]
-        return sorted(silent) if silent and self._path() else []
+        # One that this coordinator has never heard is silent since it began to listen.
+        listened_s = now_s - roster.listening_since_s
+        silent_s = {
+            h: roster.silent_s(h, now_s) if h in roster.beats else listened_s for h in writers
+        }
+        if not (any(now_s - since_s < each for each in silent_s.values()) and self._path()):
+            return []
+        least_s = roster.patience_s + LOOK_BEATS * roster.timing.heartbeat_s
+        looked_s = min(roster.patience_s + self._looked_s(now_s), state.job.policy.join_timeout_s)
+        limit_s = max(least_s, looked_s)
+        return sorted(h for h, for_s in silent_s.items() if now_s - since_s < for_s < limit_s)
+
+    def _looked_s(self, now_s: float) -> float:
+        """Since the start of the latest look that has ended."""
+        roster = self._roster
+        ages_s = (
+            beat.looked_s + roster.silent_s(host, now_s)
+            for host, beat in roster.beats.items()
+            if beat.looked_s is not None and not roster.may_be_backlog(host, now_s)
+        )
+        return min(ages_s, default=inf)
 
     def _path(self) -> bytes:
-        """The ledger learns it with the job's first step, and heartbeats have it before that."""
+        """The ledger learns it with the job's first step, and heartbeats have it from `join` on."""
         state, beats = self._state, self._roster.beats.values()
         told = (beat.checkpoint_path for beat in beats if beat.begun == state.begun)
-        return state.checkpoint_path or next(filter(None, told), b"")
+        return state.checkpoint_path or next(filter(None, told), state.job.checkpoints.encode())
 
 
 def reboots(state: JobState, due: Mapping[int, Verdict]) -> list[int]:

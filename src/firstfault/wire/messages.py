@@ -138,6 +138,7 @@ class Heartbeat(Struct, frozen=True, array_like=True, gc=False, tag="heartbeat")
     stuck: tuple[str, ...] = ()  # hosts that have acknowledged nothing of its ranks' for a while
     checkpoint_path: bytes = b""  # of the folder in which its ranks save
     passed_over: PassedOver | None = None  # the latest
+    looked_s: float | None = None  # since the start of a look in that folder that has just ended
 
 
 class PackedJob(Struct, frozen=True, array_like=True):

@@ -2,6 +2,7 @@
 
 The coordinators are cut off while the ranks load. The job saves steps 20, 40 and 60. h0, which writes them, loses power,
 and 12 s later so does h1. 5 s later the coordinators are back. --control: they are cut off just after the first step.
+Only the job's file can tell them of the folder.
 """
 
 import time
@@ -10,7 +11,7 @@ from lab import main, now, until
 
 
 def scenario(s, control):
-    s.build(n=3, dp=2, pp=1, spares=2, timeout=30)
+    s.build(n=3, dp=2, pp=1, spares=2, timeout=30, job=f'checkpoints = "{s.root}/ckpt"')
     s.order("all", "await", path=str(s.root / "go"), when="join", new=True)
     s.up(wait=False)
     s.need(until(lambda: len(s.journal("start")) == 2, 60), "no ranks")

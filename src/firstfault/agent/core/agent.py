@@ -333,11 +333,14 @@ class Agent:
         self._obey(now)
         return self._leave(now, look=True)
 
-    def on_checkpoint(self, view: View, found: Checkpoint, folder: int, now: Now) -> list[Effect]:
+    def on_checkpoint(
+        self, view: View, found: Checkpoint | None, folder: int, took_s: float, now: Now
+    ) -> list[Effect]:
         """What a look in the folder has found, which began under that view."""
         self._enter(now)
         if (view.ledger, view.lineage) == (self._view.ledger, self._view.lineage):
             self._pulse.note_checkpoint(found, folder)
+            self._pulse.look = now.mono_s - took_s, now.mono_s
         return self._leave(now)
 
     def on_code(self, digest: str, now: Now) -> list[Effect]:

@@ -16,6 +16,8 @@ from firstfault.job.diagnosis import TestResult
 from firstfault.job.view import Checkpoint
 from firstfault.wire.messages import Duty, Heartbeat, Orders, Overheard, Untold
 
+LOOK_TOLD_S = 2.0  # heartbeats tell of a look for so long, and are not calm meanwhile
+
 
 class Pulse:
     def __init__(
@@ -47,6 +49,7 @@ class Pulse:
         self.ledger = self.mark = 0
         self.checkpoint: Checkpoint | None = None  # outlasts the ranks that published it
         self.checkpoint_folder = 0
+        self.look = -inf, -inf  # when its latest look in that folder began, and ended
         self.broken = self.leaving = False
         self.untold: Untold = ""
         self.unwell = ""
@@ -117,6 +120,7 @@ class Pulse:
             refusal=refusal,
             checkpoint_folder=folder,
             checkpoint_path=max([at.checkpoint_path for at in current], default=b""),
+            looked_s=now_s - self.look[0] if now_s - self.look[1] < LOOK_TOLD_S else None,
             untold=self.untold,
             unwell=self.unwell,
             stuck=self.stuck,

@@ -3,9 +3,9 @@
 import asyncio
 import os
 import threading
+import time
 from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 
 from firstfault import tasks
@@ -19,7 +19,8 @@ from firstfault.rank.lineages import Shape, Unusable
 class FolderLooks:
     """One at a time, so a mount that hangs costs one thread. Other hosts are asked as well."""
 
-    def __init__(self, on_found: Callable[[View, Checkpoint, int], None]) -> None:
+    def __init__(self, on_found: Callable[[View, Checkpoint | None, int, float], None]) -> None:
+        """`on_found` is also given the folder's hash, and how long the look took."""
         self._on_found = on_found
         self._thread = threading.Thread()
 
@@ -27,13 +28,17 @@ class FolderLooks:
         loop = asyncio.get_running_loop()
 
         def run() -> None:
-            shape = Shape(look.job.tp, look.job.pp)
+            shape, found, began_s = Shape(look.job.tp, look.job.pp), None, time.monotonic()
+            folder = Folder(Disk(Path(os.fsdecode(look.path))), shape, shard=0)
             with suppress(OSError, Unusable):
-                folder = Folder(Disk(Path(os.fsdecode(look.path))), shape, shard=0)
-                if found := folder.latest_complete(look.view):
-                    tell = partial(self._on_found, look.view, found, folder.path_hash)
-                    with suppress(RuntimeError):  # the agent has closed its loop
-                        loop.call_soon_threadsafe(tell)
+                if not folder.root.exists():  # so another host's answer is worth the wait
+                    return
+                found = folder.latest_complete(look.view)
+            took_s = time.monotonic() - began_s
+            with suppress(RuntimeError):  # the agent has closed its loop
+                loop.call_soon_threadsafe(
+                    self._on_found, look.view, found, folder.path_hash, took_s
+                )
 
         if not self._thread.is_alive():
             with suppress(OSError):  # it will be asked again

@@ -426,8 +426,10 @@ class HostAgent:
     def _on_health(self, trouble: str) -> None:
         self.apply(partial(self._core.on_health, not trouble, why_not=trouble))
 
-    def _on_checkpoint(self, view: View, found: Checkpoint, folder: int) -> None:
-        self.apply(partial(self._core.on_checkpoint, view, found, folder))
+    def _on_checkpoint(
+        self, view: View, found: Checkpoint | None, folder: int, took_s: float
+    ) -> None:
+        self.apply(partial(self._core.on_checkpoint, view, found, folder, took_s))
 
     def _on_tested(self, result: TestResult) -> None:
         self.apply(partial(self._core.on_tested, result))
