@@ -55,3 +55,13 @@ def test_one_step_with_a_joiner_that_has_no_agent_shows_that_it_holds_the_state(
         duration_s=220,
     )
     assert [plan.scope for plan in job.state.plans] == ["partial", "partial"]
+
+
+def test_one_end_of_a_dead_path_saves_if_the_job_has_no_other_replica():
+    job = play(
+        fault("path_blackhole", "h0", "h1", at_s=75),
+        job={"dp": 2, "pp": 1, "spares": 2, "min_replicas": 2},
+        duration_s=900,
+    )
+    assert job.state.incidents[0].verdict.outcome == "ambiguous"
+    assert job.state.plans[0].restore == Checkpoint(0, 8)
