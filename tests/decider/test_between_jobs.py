@@ -179,10 +179,21 @@ def test_a_stop_that_ends_a_held_job_says_which_steps_are_unsaved():
     site = stopping_with_a_slow_save(spares=0)
     site.wait(60)
     assert site.state.ended == "stopped"
-    assert site.state.failure == "step 40 was trained, but it has no checkpoint"
+    assert site.state.failure == "step 40 was trained, but it saved no checkpoint"
 
 
-def test_so_does_one_that_went_back_in_a_restart():
+def test_but_not_of_a_rerun_that_had_only_loaded_that_step():
+    site = Site.training(spares=0)
+    site.stop()
+    site.start(min_replicas=3)
+    site._duty = lambda *each: replace(Site._duty(site, *each), step=40)
+    site.break_gpu("h0")
+    site.ask(records.StopJob())
+    site.wait(60)
+    assert (site.state.ended, site.state.failure) == ("stopped", "")
+
+
+def test_a_stop_that_went_back_in_a_restart_says_so_too():
     site = stopping_with_a_slow_save()
     site.wait(60)
     lineage = site.state.plans[-1].epoch

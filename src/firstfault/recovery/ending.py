@@ -45,11 +45,13 @@ def failed_hosts(state: JobState, roster: Roster) -> list[str]:
 
 def stopped(state: JobState, roster: Roster) -> End:
     """It says so if the job was to save first, and has saved less than it trained."""
+    if not (state.view.stopping and state.has_ever_trained):  # a rerun's step may be a loaded one
+        return End("stopped", roster.checkpoint)
     checkpoint = max(filter(None, (roster.checkpoint, state.checkpoint)), default=None)
     trained, saved = max(state.stop_step, roster.step), checkpoint.step if checkpoint else 0
-    if not state.view.stopping or saved >= trained:
+    if saved >= trained:
         return End("stopped", checkpoint)
-    left = f"its last checkpoint is of step {saved:,}" if checkpoint else "it has no checkpoint"
+    left = f"its last checkpoint is of step {saved:,}" if checkpoint else "it saved no checkpoint"
     return End("stopped", checkpoint, failure=f"step {trained:,} was trained, but {left}")
 
 
