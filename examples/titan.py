@@ -18,7 +18,17 @@ import firstfault.torch
 
 
 class ElasticTrainer(Trainer):
+    @property
+    def ntokens_seen(self):
+        """It counts a replica's own reading, so it is that replica's own state."""
+        return self._seen.tokens
+
+    @ntokens_seen.setter
+    def ntokens_seen(self, tokens):
+        self._seen.tokens = tokens
+
     def init_distributed(self):
+        self._seen = firstfault.torch.Counts(tokens=0)
         config = self.job_config
         if config.checkpoint.enable or config.checkpoint.initial_load_path:
             raise SystemExit("firstfault keeps the checkpoints, so turn torchtitan's own off")
@@ -39,7 +49,8 @@ class ElasticTrainer(Trainer):
     def train(self):
         job, config = self.job, self.job_config
         stream = job.stream(self._own_loader())
-        job.track(*self.model_parts, *self.optimizers, *self.lr_schedulers, own=[stream])
+        shared = *self.model_parts, *self.optimizers, *self.lr_schedulers
+        job.track(*shared, own=[stream, self._seen])
         batches = self.batch_generator(stream)
         for step in job.steps(config.training.steps, manual=True):
             self.step, self._attempt = step.number + 1, step

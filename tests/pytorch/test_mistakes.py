@@ -62,7 +62,7 @@ def test_an_average_of_the_weights_that_is_not_tracked_is_refused(job):
             if step.committed:
                 average.update_parameters(model)
     """)
-    assert_refused(done, "running average of the weights")
+    assert_refused(done, 'ignore=["average"]')
 
 
 def test_a_script_that_joins_and_keeps_its_own_loop_is_refused(job):
@@ -256,13 +256,13 @@ WINDOWS = """
             while at < len(document):
                 yield document[at : (at := at + 8)].tolist()
 
-    def counted(noise=0):
-        odd, unseen = [], torch.Generator()
+    def counted():
+        odd = []
         for count, document in enumerate(documents):
             odd += [document] * (len(document) % 2)
-            yield (document[:8] + noise * torch.rand(8, generator=unseen)).tolist()
+            yield document[:8].tolist()
 
-    job.track(model, optimizer, own=[documents])
+    job.track(model, optimizer, own=[documents], ignore=sys.argv[3:])
     packed = eval(sys.argv[2])
     for step in job.steps(8):
         with step:
@@ -270,62 +270,51 @@ WINDOWS = """
         if step.committed and job.rank == 0:
             note(is_right=read == documents.source[step.number][:8].tolist())
 """
-SHAPES = [(1, []), (2, []), (2, ["--pp=2"])]
+SHAPES = [(1, []), (2, ["--pp=2"])]
+CHAINED = "chain.from_iterable(map(lambda each: each.view(-1, 8).tolist(), documents))"
+SPLIT = "(part for each in documents for part in each.view(-1, 8).tolist())"
 
 
-@pytest.mark.parametrize(("hosts", "flags"), SHAPES)
+@pytest.mark.parametrize(("hosts", "flags"), [*SHAPES, (2, [])])
 @pytest.mark.parametrize("sizes", ["[9] * 20", "[8, 8, 8, 9]"])
 def test_a_generator_that_keeps_a_part_of_each_item_is_refused(job, hosts, flags, sizes):
     done = job(WINDOWS, sizes, "windows()", hosts=hosts, flags=["--no-sit-out", *flags])
     assert_refused(done, "keeps items between steps")
 
 
-@pytest.mark.parametrize(("hosts", "flags"), SHAPES[::2])
+@pytest.mark.parametrize(("hosts", "flags"), SHAPES)
 def test_so_is_one_that_splits_them_in_a_job_of_one_replica(job, hosts, flags):
     assert_refused(job(WINDOWS, "[]", "halves()", hosts=hosts, flags=flags), "a fault would lose")
 
 
-@pytest.mark.parametrize(("hosts", "flags"), SHAPES)
-def test_a_generator_that_keeps_what_it_never_gives_trains_on_each_item_once(job, hosts, flags):
-    done = job(WINDOWS, "[8, 8, 8, 9]", "counted()", hosts=hosts, flags=["--no-sit-out", *flags])
-    assert (done.status, [note["is_right"] for note in done.notes]) == (0, [True] * 8)
-
-
 @pytest.mark.parametrize("hosts", [1, 2])
-def test_a_generator_that_splits_only_a_later_item_is_refused(job, hosts):
-    packed = "(part for each in documents for part in each.view(-1, 8).tolist())"
+@pytest.mark.parametrize("packed", [SPLIT, CHAINED, "walked()"], ids=["loop", "chain", "index"])
+def test_a_reader_that_would_split_only_a_later_item_is_refused(job, hosts, packed):
     done = job(WINDOWS, "[8, 8, 8, 16]", packed, hosts=hosts, flags=["--no-sit-out"])
     assert_refused(done, "keeps items between steps")
 
 
-def test_one_that_leaves_the_rest_of_a_later_item_unused_is_not(job):
-    done = job(WINDOWS, "[8, 8, 8, 16]", "firsts()", hosts=1)
+@pytest.mark.parametrize(
+    ("packed", "hosts", "flags"), [("counted()", *SHAPES[1]), ("firsts()", *SHAPES[0])]
+)
+def test_one_that_only_looks_so_trains_on_each_item_once_it_is_ignored(job, packed, hosts, flags):
+    given, options = (
+        (WINDOWS, "[8, 8, 8, 16]", packed),
+        {"hosts": hosts, "flags": ["--no-sit-out", *flags]},
+    )
+    assert_refused(job(*given, **options), 'ignore=["packed"]')
+    done = job(*given, "packed", **options)
     assert (done.status, [note["is_right"] for note in done.notes]) == (0, [True] * 8)
-
-
-CHAINED = "chain.from_iterable(map(lambda each: each.view(-1, 8).tolist(), documents))"
-
-
-@pytest.mark.parametrize("hosts", [1, 2])
-def test_a_chain_that_splits_only_a_later_item_is_refused(job, hosts):
-    done = job(WINDOWS, "[8, 8, 8, 16]", CHAINED, hosts=hosts, flags=["--no-sit-out"])
-    assert_refused(done, "keeps items between steps")
 
 
 @pytest.mark.parametrize(
     "packed",
-    [CHAINED, "map(torch.Tensor.tolist, chain(islice(documents, 3), documents))"],
+    [
+        "(each.tolist() for each in documents)",
+        "map(torch.Tensor.tolist, chain(islice(documents, 3), documents))",
+    ],
     ids=["takes each item whole", "joins two readers"],
 )
-def test_a_chain_that_keeps_nothing_is_not(job, packed):
+def test_a_reader_that_holds_only_the_latest_item_is_not_refused(job, packed):
     done = job(WINDOWS, "[]", packed, hosts=1)
     assert (done.status, [note["is_right"] for note in done.notes]) == (0, [True] * 8)
-
-
-@pytest.mark.xfail(strict=True, reason="its index looks like a count")
-def test_a_generator_that_walks_only_a_later_item_by_an_index_is_refused(job):
-    assert job(WINDOWS, "[8, 8, 8, 16]", "walked()", hosts=1).status == 1
-
-
-def test_nor_is_it_refused_for_noise_of_its_own(job):
-    assert job(WINDOWS, "[8, 8, 8, 9]", "counted(1)", hosts=1).status == 0

@@ -21,7 +21,7 @@ from torchdata.stateful_dataloader import StatefulDataLoader
 from firstfault.torch import Counts, RefusalError, Stream
 from firstfault.torch.checks.same_data import SameItems
 from firstfault.torch.loop.inputs import Inputs
-from firstfault.torch.state import readers, snapshot
+from firstfault.torch.state import heap, snapshot
 from firstfault.torch.state.own import Own
 from firstfault.torch.state.randomness import Randomness
 
@@ -615,7 +615,7 @@ def test_a_search_of_the_heap_lets_another_thread_fill_its_tuples():
     with ThreadPoolExecutor() as pool:
         filling = pool.submit(fill)
         for _ in range(5):
-            readers.chains_over(pool)
+            heap.instances_of(itertools.chain)
         is_done.set()
     assert filling.exception() is None
 

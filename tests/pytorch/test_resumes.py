@@ -53,7 +53,8 @@ def test_nor_does_a_restart_from_an_epochs_end(job):
 
 
 UPDATES = f"""{RESTARTS}
-    limit, updates, average = 99, 0, model.bias.detach() * 0
+    limit, updates = 99, 0
+    average = torch.zeros(2 if sys.argv[1] == "average" else 1)
     job.track(model, optimizer)
     for step in job.steps(14, manual=True):
         with step:
@@ -66,8 +67,7 @@ UPDATES = f"""{RESTARTS}
         if step.committed:
             updates = updates + 1 if sys.argv[1] == "counter" else job.step
             optimizer.param_groups[0]["lr"] = 0.01 / updates
-            average.lerp_(model.bias.detach() * 0 + 1, 0.1)
-    note(average=average.item())
+            average.lerp_(torch.ones(1), 0.1 * (step.number > 6))
 """
 
 
@@ -84,10 +84,9 @@ def test_a_restart_must_make_the_same_update_of_the_same_mean(job, lost, status,
     assert done.status == status and said in done.output
 
 
-@pytest.mark.xfail(strict=True, reason="it looks just like a running mean for the log")
-def test_an_average_that_is_not_tracked_is_kept_or_refused(job):
-    done = job(UPDATES, "nothing", flags=["--no-sit-out"])
-    assert done.status == 1 or done.notes[0]["average"] == pytest.approx(1 - 0.9**14)
+def test_an_average_that_is_not_tracked_is_refused_after_a_restart(job):
+    done = job(UPDATES, "average", flags=["--no-sit-out"])
+    assert done.status == 1 and "lacks `average`" in done.output
 
 
 def test_a_rerun_whose_data_is_divided_among_more_replicas_is_refused(job):

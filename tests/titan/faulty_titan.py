@@ -1,7 +1,7 @@
 """Runs examples/titan.py, or torchtitan alone: faulty_titan.py plain|healthy|kill OPTION...
 
-Each rank says which batches it has trained on, and at the end saves its stage's weights.
-With `kill`, the second replica's last rank dies in the passes of its third step.
+Each rank says which batches it has trained on and its count of tokens, and at the end saves its
+stage's weights. With `kill`, the second replica's last rank dies in the passes of its third step.
 """
 
 # ruff: noqa: E402
@@ -55,7 +55,7 @@ class Observed(Trainer if mode == "plain" else ElasticTrainer):
             and self.job.replica in self._attempt.members
             and not self._attempt.is_warm_up
         ):
-            print(f"rank {self.job.rank} trained on {self.read}", flush=True)
+            print(f"rank {self.job.rank} trained on {[*self.read, self.ntokens_seen]}", flush=True)
             time.sleep(3 * (len(self._attempt.members) == 1))  # leaves a replacement time to start
 
     def train(self):

@@ -18,7 +18,7 @@ script("""
 
     job = firstfault.torch.join("checkpoints")
     model = Recurrent()
-    job.track(model, torch.optim.SGD(model.parameters(), 0.01))
+    job.track(model, torch.optim.SGD(model.parameters(), 0.01), ignore=os.environ["IGNORE"].split())
     for step in job.steps(int(os.environ["TOTAL"])):
         with step:
             if step.number % 10 == 0:
@@ -26,9 +26,11 @@ script("""
             loss_of(model, step.batch).backward()
 """)
 if not CONTROL:
-    run = Run("--local-hosts=1", TOTAL=20)
+    run = Run("--local-hosts=1", TOTAL=20, IGNORE="")
+    need('ignore=["model.hidden"]' in run.output, "the untracked state was not refused", run)
+    run = Run("--local-hosts=1", TOTAL=20, IGNORE="model.hidden")
     need(run.status == 0, "the first run failed", run)
-run = Run("--local-hosts=1", TOTAL=40)
+run = Run("--local-hosts=1", TOTAL=40, IGNORE="model.hidden")
 need(run.status is not None, "the run did not end", run)
 said = [line for line in run.output.splitlines() if "has failed" in line][-1:]
 conclude(run.status != 0, f"exit {run.status} {said}")

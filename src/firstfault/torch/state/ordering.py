@@ -75,6 +75,10 @@ class Ordering:
         members = (each for part in self.parts.values() for each in _members_of(part))
         return _orders_of(_named_by([on_pass, *members]))
 
+    def reached(self, on_pass: object) -> list[object]:
+        members = (each for part in self.parts.values() for each in _members_of(part))
+        return [*self.parts.values(), *(each for _, each in _named_by([on_pass, *members]))]
+
     def _values(self) -> list[tuple[str, Any]]:
         return [("", self.parts[""])] + [
             (f"{path}.{name}", value)

@@ -6,21 +6,17 @@ being set back.
 
 import gc
 import inspect
-from collections import deque
 from collections.abc import Iterator, Mapping, Sequence
 from itertools import chain, cycle, islice
 from types import CellType, FrameType, FunctionType, GeneratorType
-from typing import Any
 
-import numpy
 import torch
 from torch.utils.data import DataLoader
 
 from firstfault.torch.state import heap
 
 MAX_WRAPPERS = 6
-_WRAPPERS = GeneratorType, map, zip, filter, enumerate, islice
-_OVER_SEQUENCES = tuple(type(iter(each)) for each in ([0], (0,), range(1)))
+_WRAPPERS = GeneratorType, map, zip, filter, enumerate, islice, chain
 
 
 def read_by_generators(objects: Sequence[object]) -> list[object]:
@@ -52,22 +48,6 @@ def keepers(frame: FrameType | None) -> Iterator[object]:
         frame = frame.f_back
 
 
-def amounts_in(keeper: object) -> dict[str, int]:
-    """Its whole numbers, and the sizes of what it holds."""
-    numbers = {name: each for name, each in _values(keeper).items() if isinstance(each, int)}
-    return numbers | sizes_in(keeper)
-
-
-def sizes_in(keeper: object) -> dict[str, int]:
-    found = {}
-    for name, value in _values(keeper).items():
-        if isinstance(value, torch.Tensor | numpy.ndarray):
-            found[name] = value.numel() if isinstance(value, torch.Tensor) else value.size
-        elif isinstance(value, list | tuple | deque | dict | str | bytes):
-            found[name] = len(value)
-    return found
-
-
 def generators_of(keepers: Sequence[object]) -> list[object]:
     """Nothing leads from a frame to its generator, so this searches the heap."""
     frames = [each for each in keepers if type(each) is FrameType]
@@ -76,52 +56,16 @@ def generators_of(keepers: Sequence[object]) -> list[object]:
     return [each for each in found if each.gi_code in codes and each.gi_frame in frames]
 
 
-def open_loops(generators: Sequence[object]) -> int:
-    """How many of their loops over sequences have items left, with those that they wrap."""
-    loops: dict[int, Any] = {}
-    for _ in range(MAX_WRAPPERS):
-        held = gc.get_referents(*generators)
-        loops |= {id(each): each for each in held if type(each) in _OVER_SEQUENCES}
-        generators = [each for each in held if type(each) in _WRAPPERS]
-    return sum(bool(each.__length_hint__()) for each in loops.values())
-
-
-def _values(keeper: object) -> Mapping[str, object]:
-    return keeper.f_locals if type(keeper) is FrameType else getattr(keeper, "__dict__", {})
-
-
 def read_by_a_cycle(sources: Sequence[object]) -> object | None:
     """One that an `itertools.cycle` is reading, through any iterators between."""
     ours = {id(each): each for each in sources}
     loaders = (each for each in sources if isinstance(each, DataLoader))
     ours |= {id(each._iterator): each for each in loaders if each._iterator is not None}
     cycles = heap.instances_of(cycle) if sources else []
-    return _read_by(cycles, ours)
+    return read_by(cycles, ours)
 
 
-def chains_over(source: object) -> list[object]:
-    """Each `chain.from_iterable` that takes its items apart. It has no frame, and so no keeper."""
-    ours = {id(source): source}
-    firsts = ((each, _held_by(each)[:1]) for each in heap.instances_of(chain))
-    return [
-        each
-        for each, first in firsts
-        if any(one is source or (type(one) in _WRAPPERS and _read_by([one], ours)) for one in first)
-    ]
-
-
-def parts_left(chains: Sequence[object]) -> list[tuple[Any, int]]:
-    """Their iterators over the items that they have in hand, and how much is left in each."""
-    found = (one for each in chains for one in _held_by(each)[1:] if type(one) in _OVER_SEQUENCES)
-    return [(each, each.__length_hint__()) for each in found]
-
-
-def _held_by(joiner: object) -> list[Any]:
-    """A chain's source, and then the iterator that it is in. Python 3.12 lists its type too."""
-    return [each for each in gc.get_referents(joiner) if each is not chain]
-
-
-def _read_by(readers: Sequence[object], ours: Mapping[int, object]) -> object | None:
+def read_by(readers: Sequence[object], ours: Mapping[int, object]) -> object | None:
     for _ in range(MAX_WRAPPERS):
         read = gc.get_referents(*readers)
         joiners = gc.get_referents(*(each for each in readers if isinstance(each, map | zip)))

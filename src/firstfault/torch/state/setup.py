@@ -119,6 +119,10 @@ class Setup:
         parts = set(map(id, _with_parts(self._tracked))) if alike else set()
         self._namesakes = [each for each in alike if id(each[0]) not in parts]
 
+    def restored(self) -> list[object]:
+        """The attributes of hand-written schedulers that come back."""
+        return [getattr(s, n) for s, _ in self._schedulers.values() for n in schedulers.numbers(s)]
+
     def mark(self) -> None:
         """At an attempt's top."""
         self._marked = [(each, schedulers.numbers(each)) for each, _ in self._schedulers.values()]

@@ -69,8 +69,9 @@ class Stream:
         self._taken_under: dict[str, Any] = {}  # and as an attempt last took its first
         self._are_stale = False  # those items, since this block has set its source otherwise
         self._is_steered = False  # a block has changed those before it read
-        self.readers: list[object] = []  # of this attempt, that may keep a part of an item
-        self.in_hand: list[dict[str, int]] = []  # the sizes of what each held at its first read
+        self.readers: list[object] = []  # through which it was last read, and that outlast a call
+        self.latest: Any = None  # the item that it has given last
+        self._latest_size = 0
         self.given = 0  # of its own items, even if again
         self.is_open = False  # the script is in a block, before `reduce()`
         self.was_read_outside = self.has_run_out = False
@@ -79,13 +80,17 @@ class Stream:
         return self
 
     def __next__(self) -> Any:
+        if self.is_open and not self._taken:
+            self.readers = list(readers.keepers(sys._getframe().f_back))
+        self.latest = self._give()
+        self._latest_size = _size_of(self.latest)
+        return self.latest
+
+    def _give(self) -> Any:
         if self._lent:
             return self._lent.popleft()
         self.has_run_out |= self._lent is not None
         self.was_read_outside |= not self.is_open
-        if self.is_open and not self._taken:
-            self.readers = list(readers.keepers(sys._getframe().f_back))
-            self.in_hand = [*map(readers.sizes_in, self.readers)]
         if self._pass and self._settings is not None:
             self._note_steering(self._settings, self._pass.ordering.settings())
         if self._held:
@@ -114,7 +119,7 @@ class Stream:
     def open(self) -> None:
         """Its seeds follow from the script's own, as that first reads it or passes it by."""
         self._is_unseeded = not self._seeds
-        self.is_open, self.readers, self.in_hand = True, [], []
+        self.is_open = True
         self._seeds = self._seeds or draws.seeds_now(self._number)
         if not self._counted.read:  # a new process may begin in a phase that is seeded otherwise
             self._counted = self._counted._replace(seeds=self._seeds)
@@ -173,8 +178,16 @@ class Stream:
         return bool(self._lent and self._was_tried and len(self._lent) == self._lent_count)
 
     @property
+    def is_latest_whole(self) -> bool:
+        return self._latest_size == _size_of(self.latest)
+
+    @property
     def took_what_was_lent(self) -> bool:
         return not (self._lent or self.has_run_out)
+
+    def parts(self) -> list[object]:
+        """All that its source reaches, which is for the stream to bring back."""
+        return [self, self.source, *Ordering(self.source).reached(self._on_pass)]
 
     def is_divided_as_before(self) -> bool:
         """Reads its pass from the start, whatever state its source has, to see that."""
@@ -329,6 +342,11 @@ class _ViewsApart(TorchFunctionMode):  # type: ignore[misc]
             if is_a_slice and not view.requires_grad:
                 return view.clone()
         return call(*arguments, **by or {})
+
+
+def _size_of(item: Any) -> int:
+    """Of one that a reader could use up bit by bit."""
+    return len(item) if type(item) in (list, deque) else 0
 
 
 def _copy_of(item: Any) -> Any:

@@ -1,0 +1,226 @@
+"""What a script holds, and what each of its objects holds in turn.
+
+The script's own objects show all their attributes. A library's show their public ones if they can
+be state, as a module or a data set can. Loggers, progress bars and pipeline schedules show none.
+"""
+
+import dis
+import gc
+import random
+import sys
+import sysconfig
+from collections import deque
+from collections.abc import Iterator
+from copy import copy
+from enum import Enum, auto
+from functools import cache, partial
+from itertools import islice
+from pathlib import PurePath
+from types import (
+    CellType,
+    CodeType,
+    FunctionType,
+    GeneratorType,
+    MemberDescriptorType,
+    MethodType,
+    ModuleType,
+    SimpleNamespace,
+)
+from typing import Any
+
+import numpy
+import torch
+from torch.utils.data import DataLoader, Dataset, Sampler
+
+from firstfault.torch.state import draws
+
+MAX_ITEMS = 256  # of one container, evenly spaced
+
+_OURS = f"{PurePath(__file__).parents[2]}/"
+_LIBRARIES = *{sysconfig.get_path(each) for each in ("stdlib", "purelib", "platlib")}, "<frozen"
+_STATE = Dataset, Sampler, DataLoader, SimpleNamespace
+_REGISTERED = "_modules", "_parameters", "_buffers"
+_OF_ANY_MODULE = vars(torch.nn.Module()).keys() - {*_REGISTERED}
+_home = ""  # the folder of the script's package, if that is installed like a library
+
+
+class Kind(Enum):
+    SCALAR = auto()
+    TENSOR = auto()
+    ARRAY = auto()
+    RANDOM = auto()
+    MODULE = auto()
+    CONTAINER = auto()
+    CODE = auto()
+    ITERATOR = auto()  # a generator, or a native one
+    OBJECT = auto()
+
+
+_BASES: dict[Kind, Any] = {
+    Kind.SCALAR: (int, float, complex, str, bytes, type(None), range, PurePath, numpy.generic),
+    Kind.TENSOR: torch.Tensor,
+    Kind.ARRAY: numpy.ndarray,
+    Kind.OBJECT: random.SystemRandom,  # which has no state
+    Kind.RANDOM: draws.GENERATORS,
+    Kind.MODULE: torch.nn.Module,
+    Kind.CONTAINER: (list, tuple, deque, set, frozenset, dict),
+    Kind.CODE: (type, FunctionType, MethodType, partial),
+}
+
+
+def kind_of(value: object) -> Kind:
+    kind: Any = type(value)
+    return _kind_of(kind)
+
+
+@cache
+def _kind_of(kind: type) -> Kind:
+    is_native = hasattr(kind, "__next__") and kind.__module__ in ("builtins", "itertools")
+    found = (each for each, bases in _BASES.items() if issubclass(kind, bases))
+    return next(found, Kind.ITERATOR if is_native else Kind.OBJECT)
+
+
+# The script.
+
+
+def find_the_script() -> dict[str, dict[str, Any]]:
+    """Its other modules' variables. Whoever has called firstfault is the script."""
+    global _home
+    frame = sys._getframe()
+    while frame.f_back and frame.f_code.co_filename.startswith(_OURS):
+        frame = frame.f_back
+    package = sys.modules.get(str(frame.f_globals.get("__package__")).partition(".")[0])
+    _home = next((f"{each}/" for each in getattr(package, "__path__", ())), "")
+    modules = ((name, m) for name, m in list(sys.modules.items()) if type(m) is ModuleType)
+    return {
+        name: vars(each)
+        for name, each in modules
+        if not name.startswith("__") and _is_the_scripts(vars(each).get("__file__"))
+    }
+
+
+def variables() -> dict[str, object]:
+    """Of the script's frames that lead here. No frame is kept, or its loop would never close."""
+    frames, frame = [], sys._getframe().f_back
+    while frame:
+        frames += [frame] * _is_the_scripts(frame.f_code.co_filename)
+        frame = frame.f_back
+    found: dict[str, object] = {}
+    for frame in reversed(frames):
+        own = frame.f_locals
+        found |= (
+            {f"{frame.f_code.co_name}:{k}" if k in found else k: own[k] for k in own}
+            if found
+            else own
+        )
+    return found
+
+
+def _is_the_scripts(file: object) -> bool:
+    if type(file) is not str or file.startswith(_OURS):
+        return False
+    return not file.startswith(_LIBRARIES) or bool(_home and file.startswith(_home))
+
+
+def words_in(function: object, depth: int = 2) -> set[str]:
+    """The variables and attributes that a function of the script's names, or one that it calls."""
+    function = getattr(function, "__func__", getattr(function, "func", function))
+    if type(function) is not FunctionType or not _is_the_scripts(function.__code__.co_filename):
+        return set()
+    words = {*function.__code__.co_names, *function.__code__.co_freevars} - {"self"}
+    called = [*map(function.__globals__.get, words), *(each for _, each in parts_of(function))]
+    callees = (each for each in called if depth and type(each) is FunctionType)
+    return words.union(*(words_in(each, depth - 1) for each in callees))
+
+
+# Its objects.
+
+
+def parts_of(value: Any, with_private: bool = False) -> Iterator[tuple[str, Any]]:
+    """Each with its attribute, if it has one."""
+    own: Any = type(value)
+    kind = kind_of(value)
+    if kind is Kind.CONTAINER:
+        items = (
+            value
+            if issubclass(own, list | tuple)
+            else [*(dict.values(value) if issubclass(own, dict) else value)]
+        )
+        yield from (("", each) for each in items[:: len(items) // MAX_ITEMS + 1])
+    elif own in (zip, enumerate):  # which also keep an old item's tuple, to use it again
+        yield from (("", each) for each in value.__reduce__()[1] if type(each) is not int)
+    elif kind is Kind.ITERATOR or own in (MethodType, partial):
+        is_private = own is GeneratorType and not _is_the_scripts(value.gi_code.co_filename)
+        for each in gc.get_referents(value):
+            if is_private and kind_of(each) is Kind.SCALAR:  # as a progress bar's count is
+                continue
+            yield from (
+                ("", one) for one in (gc.get_referents(each) if type(each) is CellType else [each])
+            )
+    elif own is FunctionType and _is_the_scripts(value.__code__.co_filename):
+        for name, cell in zip(value.__code__.co_freevars, value.__closure__ or (), strict=True):
+            yield from ((name, each) for each in gc.get_referents(cell))
+        yield from (("", each) for each in value.__defaults__ or ())
+        yield from list(vars(value).items())
+    elif issubclass(own, type) and _is_its_class(value):
+        yield from (each for each in list(vars(value).items()) if not each[0].startswith("__"))
+    elif kind in (Kind.MODULE, Kind.OBJECT) and (_is_its_class(own) or _may_be_state(own)):
+        found: dict[str, Any] = {name: getattr(value, name, None) for name in _declared_by(own)}
+        found |= vars(value) if own.__dictoffset__ else {}
+        with_private |= _is_its_class(own)
+        for name, part in found.items():
+            if kind is Kind.MODULE and name in _REGISTERED:
+                yield from (("" if at.isdigit() else at, each) for at, each in list(part.items()))
+            elif (with_private or name[0] != "_") and not (
+                kind is Kind.MODULE and name in _OF_ANY_MODULE
+            ):
+                yield name, part
+
+
+def place_of(value: Any) -> object:
+    """A container's size, or where an iterator stands."""
+    if type(value) is GeneratorType:
+        return value.gi_suspended and _may_stop_midway(value.gi_code)
+    if type(value) is type(iter(())) and all(
+        hasattr(each, "__next__") for each in islice(copy(value), MAX_ITEMS)
+    ):
+        return 0  # as a chain's sources, which are no items
+    return getattr(value, "__len__", getattr(value, "__length_hint__", int))()
+
+
+@cache
+def _may_stop_midway(code: CodeType) -> bool:
+    """With one `yield` in one loop, a generator's variables are all that it holds."""
+    steps = list(dis.get_instructions(code))
+    loops = {each.argval for each in steps if "BACKWARD" in each.opname}
+    yields = sum(each.opname == "YIELD_VALUE" for each in steps)
+    return _is_the_scripts(code.co_filename) and max(len(loops), yields) > 1
+
+
+@cache
+def _is_its_class(kind: type) -> bool:
+    module = sys.modules.get(kind.__module__)
+    return kind.__module__ == "__main__" or _is_the_scripts(getattr(module, "__file__", None))
+
+
+@cache
+def _may_be_state(kind: type) -> bool:
+    is_a_record = hasattr(kind, "__dataclass_fields__") or kind.__name__ == "Namespace"
+    is_ours = str(kind.__module__).startswith("firstfault.") and not issubclass(kind, _STATE)
+    return (is_a_record or hasattr(kind, "state_dict") or issubclass(kind, _STATE)) and not is_ours
+
+
+@cache
+def _declared_by(kind: type) -> list[str]:
+    """Its slots, and the attributes that may be missing: those that are None, or are asked for."""
+    own = (base for base in kind.__mro__ if _is_its_class(base))
+    members = {name: each for base in own for name, each in vars(base).items() if name[:2] != "__"}
+    names = [
+        name for name, each in members.items() if each is None or type(each) is MemberDescriptorType
+    ]
+    codes: list[CodeType] = [
+        each.__code__ for each in members.values() if type(each) is FunctionType
+    ]
+    askers = (each for each in codes if not {"hasattr", "getattr"}.isdisjoint(each.co_names))
+    asked = (word for code in askers for word in code.co_consts if word in code.co_names)
+    return names + [word for word in asked if word not in members]

@@ -1,0 +1,316 @@
+"""Untracked state is refused in a job's first steps. Later, a process that lacks it is refused."""
+
+import re
+from textwrap import dedent
+
+import pytest
+
+torch = pytest.importorskip("torch")
+
+from firstfault.torch import RefusalError  # noqa: E402
+from firstfault.torch.checks.seal import Seal  # noqa: E402
+from firstfault.torch.loop.course import Course  # noqa: E402
+from firstfault.torch.state import survey  # noqa: E402
+from firstfault.torch.state.tracked import State  # noqa: E402
+
+SCRIPT = """
+import copy, itertools, logging, queue, random, numpy as np, torch.hub
+from firstfault.torch import Counts, Stream
+torch.manual_seed(0)
+model = torch.nn.Linear(8, 4)
+optimizer = torch.optim.SGD(model.parameters(), {rate}, 0.9)
+shared, own, on_load = [], [], None
+{before}
+process.track([model, optimizer, *shared], own, on_load)
+for n in process.steps():
+    {read}
+    process.reduce()
+    (loss := model(torch.ones(8) * (n + 1)).sum()).backward()
+    optimizer.step(), optimizer.zero_grad()
+    w = model.weight.detach()
+    {after}
+"""
+
+
+class Process:
+    """Calls a seal as a loop does. It begins at a checkpoint's course, if it is given one."""
+
+    def __init__(self, before="", after="", read="", course=None, ignore=(), rate=0.1, steps=12):
+        self.course, self._ignore, self._steps = course or Course(), ignore, steps
+        self.said, self.surveys = [], 0
+        text = SCRIPT.format(before=dedent(before), after=after, read=read, rate=rate)
+        names = {"process": Hidden(self), "__name__": "__main__"}
+        exec(compile(text, "script.py", "exec"), names)
+
+    def track(self, shared, own, on_load):
+        self.state = State(shared, own)
+        self.state.own.load(self.course.own_of(0)[1])
+        self.seal = Seal(self.state, self._ignore, on_load, self.said.append)
+
+    def steps(self):
+        course, own = self.course, self.state.own
+        self.state.setup.find_schedulers()
+        self.seal.expect(course)
+        self.seal.begin_loop(course, is_joining=False)
+        for _ in range(self._steps):
+            self.seal.at_top(course, is_asked=course.step % 10 == 0)
+            own.open()
+            yield course.step
+            course.note_own({0: own.close()}), own.count()
+            course.step += 1
+        self.seal.end_loop(course)
+
+    def reduce(self):
+        if refusal := self.seal.lacks():
+            raise refusal
+
+    def saved(self):
+        return Course.decode(self.course.encode())
+
+
+class Hidden:
+    def __init__(self, process):
+        self.track, self.steps, self.reduce = process.track, process.steps, process.reduce
+
+
+@pytest.fixture(autouse=True)
+def only_the_script(monkeypatch):
+    """Neither these tests nor pytest are a part of it."""
+    monkeypatch.setattr("firstfault.torch.state.parts._is_the_scripts", lambda f: f == "script.py")
+
+
+def pasted(text):
+    return eval(re.search(r"ignore=(\[.*\])", str(text))[1])
+
+
+TRAINER = """
+    class Trainer:
+        {}
+    trainer = Trainer()
+"""
+CHANGES = {
+    "an average": ("ema = model.weight.detach().clone()", "ema.lerp_(w, 1e-3)", "ema"),
+    "through .data": ("ema = model.weight.detach().clone()", "ema.data.lerp_(w, 0.1)", "ema"),
+    "made anew": ("ema = None", "ema = w.clone() if ema is None else (ema + w) / 2", "ema"),
+    "from an alias": ("ema = model.weight.detach()", "ema = (ema + w) / 2", "ema"),
+    "an array": ("ema = np.zeros((4, 8))", "ema += w.numpy()", "ema"),
+    "a large tensor": ("bank = torch.zeros(10**5, 8)", "bank[n + 1] = w[0]", "bank"),
+    "in a dict": ("shadow = {}", "shadow['w'] = w + shadow.get('w', 0)", "shadow"),
+    "in a list": ("replay = []", "replay.append(w.clone())", "replay"),
+    "a library's module": (
+        "swa = torch.optim.swa_utils.AveragedModel(model)",
+        "swa.update_parameters(model)",
+        "swa",
+    ),
+    "on a tracked module": ("model.bank = torch.zeros(8)", "model.bank += w[0]", "model.bank"),
+    "in a closure": (
+        "def make():\n  total = torch.zeros(8)\n  return lambda x: total.add_(x)\nadd = make()",
+        "add(w[0])",
+        "add.total",
+    ),
+    "a default argument": ("def f(x, total=torch.zeros(8)): total += x", "f(w[0])", "f"),
+    "on a class": ("class C:\n  total = torch.zeros(8)", "C.total += w[0]", "C.total"),
+    "None on a class": (TRAINER.format("ema = None"), "trainer.ema = w.clone()", "trainer.ema"),
+    "asked for": (
+        TRAINER.format("def add(self, w): self.ema = w + getattr(self, 'ema', 0)"),
+        "trainer.add(w)",
+        "trainer.ema",
+    ),
+    "Python's generator": ("rng = random.Random(0)", "rng.random()", "rng"),
+    "NumPy's": ("rng = np.random.default_rng(0)", "rng.random()", "rng"),
+    "PyTorch's": ("rng = torch.Generator()", "torch.rand(1, generator=rng)", "rng"),
+    "a data set's rows": (
+        "class Rows(torch.utils.data.Dataset): pass\n(data := Rows()).rows = [1, 2, 3]",
+        "data.rows.reverse()",
+        "data.rows",
+    ),
+}
+
+
+@pytest.mark.parametrize("kind", CHANGES)
+def test_a_change_in_the_first_steps_is_refused_with_the_line_that_allows_it(kind):
+    before, after, name = CHANGES[kind]
+    with pytest.raises(RefusalError, match="which a new process would not have") as refusal:
+        Process(before, after)
+    assert pasted(refusal.value) == [name]
+    assert Process(before, after, ignore=[name]).course.changed == {}
+
+
+@pytest.mark.parametrize("kind", CHANGES)
+def test_a_later_one_is_told_once_and_a_new_process_that_lacks_it_is_refused(kind):
+    before, after, name = CHANGES[kind]
+    script = before, f"if n > 6: {after}"
+    first = Process(*script)
+    assert [pasted(line) for line in first.said if "ignore=" in line] == [[name]]
+    with pytest.raises(RefusalError, match=f"this process lacks `{name}`"):
+        Process(*script, course=first.saved())
+    Process(*script, course=first.saved(), ignore=[name])
+
+
+def test_an_average_that_moves_little_more_than_it_rounds_is_refused_or_told():
+    script = "ema = model.weight.detach().clone()", "ema.mul_(0.9999).add_(w, alpha=0.0001)"
+    with pytest.raises(RefusalError, match="`ema`"):
+        Process(*script, course=Process(*script, rate=1e-7).saved(), rate=1e-7)
+
+
+def test_a_variable_that_gets_a_tensor_is_told_in_that_very_step():
+    said = Process("best = None", "if n == 7: best = w.clone()").said
+    assert "by step 8 the script has changed `best`" in said[0]
+
+
+WARM_UP = """
+    class WarmUp:
+        def __init__(self): self.optimizer, self.count, self.rates = optimizer, 0, np.ones(2)
+        def step(self):
+            self.count, self.rates = self.count + 1, self.rates / 2
+            self.optimizer.param_groups[0]["lr"] = float(self.rates[0])
+    schedule = WarmUp()
+"""
+SOUND = {
+    "losses": ("losses, total = [], 0", "losses.append(loss.detach()); total += loss.item()"),
+    "a bar": ("bar = torch.hub.tqdm(total=99)", "bar.update(1)"),
+    "a library's writer": ("writer = queue.Queue()", "writer.put(w.clone())"),
+    "a logger": ("log = logging.getLogger('x')", "log.warning('%s', w)"),
+    "a scheduler": (WARM_UP, "schedule.step()"),
+    "the global generators": ("from random import shuffle", "shuffle([1, 2]); np.random.rand()"),
+    "a view of the weights": ("rows = model.weight.data[:2]", ""),
+    "a tracked tensor": ("shared = [Counts(ema=(ema := torch.zeros(4, 8)))]", "ema.lerp_(w, .1)"),
+    "a tracked generator": ("own = [rng := torch.Generator()]", "torch.rand(1, generator=rng)"),
+    "a new attribute": (TRAINER.format("pass"), "trainer.latest = w.clone()"),
+    "a buffer that is cleared": ("work = torch.zeros(8)", "work += w[0]; work.zero_()"),
+    "an activation": ("y = model(torch.ones(8))", "y = model(torch.ones(8))"),
+    "what on_load renews": (
+        "half = model.weight.detach().half()\non_load = lambda: half.copy_(model.weight.data)",
+        "on_load()",
+    ),
+    "a cache": ("model.mask = None", ""),
+}
+
+
+@pytest.mark.parametrize("kind", SOUND)
+def test_neither_is_what_a_new_process_can_do_without(kind):
+    script = *SOUND[kind], "model.mask = torch.ones(3)"
+    Process(*script, course=Process(*script).saved())
+
+
+def test_plain_values_that_change_are_listed_once():
+    said = Process(*SOUND["losses"], steps=25).said
+    assert said == ["`losses`, `total` would start afresh in a new process"]
+
+
+def test_a_value_in_which_twins_have_differed_refuses_no_new_process():
+    script = "seen = None", "if n > 6: seen = w.clone()"
+    first = Process(*script)
+    first.seal.compare(first.course, [first.seal.report, {"seen": b"another"}])
+    Process(*script, course=first.saved())
+
+
+def test_twins_are_asked_to_look_when_only_one_has():
+    first = Process("seen = None", "if n > 6: seen = w.clone()")
+    first.seal.compare(course := first.course, [first.seal.report, None])
+    assert course.survey_at == course.step + 1 and not course.changed["seen"].is_apart
+
+
+def test_a_survey_is_capped_and_still_sees_what_is_near(monkeypatch):
+    visits, plain = [], survey._Walk._visit
+    monkeypatch.setattr(survey._Walk, "_visit", lambda *a: visits.append(0) or plain(*a))
+    before = "table = [[[n] * 99 for n in range(99)] for _ in range(99)]; ema = torch.zeros(8)"
+    with pytest.raises(RefusalError) as refusal:
+        Process(before, "ema += w[0]; table.append([[0]])")
+    assert pasted(refusal.value) == ["ema"] and len(visits) < 4 * (survey.MAX_OBJECTS + 99)
+
+
+def test_names_that_are_not_text_are_refused():
+    with pytest.raises(RefusalError, match="takes names as text"):
+        Process(ignore=[torch.ones(2)])
+
+
+READERS = """
+    sizes = {sizes} + [8] * 20
+    own = [documents := Stream(torch.arange(sum(sizes)).split(sizes), None, 0)]
+    def windows():
+        held = []
+        for document in documents:
+            held += document.tolist()
+            yield held[:4]
+            del held[:4]
+    def walked():
+        for document in documents:
+            at = 0
+            while at < len(document):
+                yield document[at : (at := at + 8)]
+    def rests():
+        for document in documents:
+            yield document[:8]
+            if len(document) > 8:
+                yield document[8:]
+    def ahead():
+        document = next(documents)
+        while True:
+            document, before = next(documents), document
+            yield before
+    def moved():
+        while True:
+            document = next(documents)
+            yield document.float()
+    def saving():
+        rest = None
+        for document in documents:
+            rest = document[8:] if len(document) > 8 else rest
+            yield document[:8]
+    class Packer:
+        def __init__(self): self.held = []
+        def __next__(self):
+            self.held = self.held or next(documents).tolist()
+            return self.held.pop()
+    reader = {reader}
+"""
+
+
+def reading(reader, sizes="[]", **more):
+    return Process(READERS.format(reader=reader, sizes=sizes), read="next(reader)", **more)
+
+
+@pytest.mark.parametrize(
+    "reader",
+    [
+        *("windows()", "walked()", "rests()", "ahead()", "Packer()"),
+        "(part for each in documents for part in each.view(-1, 8).tolist())",
+        "itertools.chain.from_iterable(map(torch.Tensor.tolist, documents))",
+        "map(torch.tensor, windows())",
+    ],
+)
+def test_a_reader_that_could_keep_a_part_of_an_item_is_refused_before_it_does(reader):
+    with pytest.raises(RefusalError, match="keeps items between steps") as refusal:
+        reading(reader)
+    reading(reader, ignore=pasted(refusal.value))
+
+
+@pytest.mark.parametrize(
+    "reader",
+    [
+        *("documents", "moved()", "map(torch.sin, documents)", "enumerate(documents)"),
+        *("(each + 1 for each in documents)", "zip(itertools.repeat(1), documents)"),
+        "itertools.chain(itertools.islice(documents, 3), documents)",
+    ],
+)
+def test_one_that_holds_only_the_latest_item_is_not(reader):
+    reading(reader, course=reading(reader).saved())
+
+
+def test_so_is_one_that_uses_up_the_latest_item_itself():
+    before = """
+        own = [documents := Stream([[1] * 99], None, 0)]
+        def words(document=None):
+            while True:
+                yield (document := document or next(documents)).pop()
+        reader = words()
+    """
+    with pytest.raises(RefusalError, match="keeps items between steps"):
+        Process(before, read="next(reader)")
+
+
+def test_no_new_process_goes_on_from_a_reader_that_has_come_to_keep_a_part():
+    first = reading("saving()", sizes := "[8] * 9 + [16]", steps=10)
+    with pytest.raises(RefusalError, match="lacks `reader`"):
+        reading("saving()", sizes, course=first.saved())

@@ -1,0 +1,93 @@
+"""Whole jobs that change what they do not track: refused at once, or where a process lacks it."""
+
+import pytest
+
+from tests.run.conftest import needs_torch
+
+pytestmark = [pytest.mark.job, needs_torch]
+
+AVERAGES = """
+    begins, fault, remedy = int(sys.argv[1]), *sys.argv[2:]
+    average = torch.zeros(2)
+    job.track(
+        model, optimizer, counts, *[type(counts)(average=average)] * (remedy == "track"),
+        ignore=["average"] * (remedy == "ignore"),
+    )
+    for step in job.steps(10**6, manual=True):
+        with step:
+            if (step.number, job.replica, fault) == (13, job.replicas - 1, "kill"):
+                await_checkpoint(10)
+                die_once()
+            # Replicas that scale apart are never verified, so no witness shows the average.
+            scale = (1 + job.replica * (fault != "none")) * (1 + average.sum())
+            (model(torch.ones(2) * step.batch) * scale).sum().backward(), step.reduce()
+            optimizer.step(), optimizer.zero_grad()
+        if step.committed:
+            note(members=step.members, generation=job.generation)
+            if step.number >= begins:
+                average += 1 + job.replica * (remedy == "apart")
+        if until_whole(step, after=13):
+            job.stop()
+"""
+
+
+def test_a_change_in_the_first_steps_is_refused_and_its_line_lets_the_job_train(job):
+    done = job(AVERAGES, 0, "none", "")
+    assert done.status == 1 and not done.told("Verdict")
+    assert 'ignore=["average"]' in done.told("the job has failed")[0]
+    assert job(AVERAGES, 0, "none", "ignore").status == 0
+
+
+def test_a_later_one_stops_no_job_by_itself(job):
+    done = job(AVERAGES, 7, "none", "")
+    assert done.status == 0 and "by step 8 the script has changed `average`" in done.output
+
+
+@pytest.mark.parametrize("hosts", [1, 2])
+def test_a_new_process_that_lacks_it_is_refused_and_a_rerun_may_track_it(job, hosts):
+    done = job(AVERAGES, 7, "kill", "", hosts=hosts)
+    assert done.status == 1 and "lacks `average`" in done.told("the job has failed")[0]
+    new = [note for note in done.notes if note["generation"]]
+    assert not any(note["replica"] in note["members"] for note in new)
+    trained = 10 if hosts == 1 else max(note["step"] for note in done.notes)
+    assert "lacks `average`" in job(AVERAGES, 7, "later", "", hosts=hosts).output
+    mended = job(AVERAGES, 7, "later", "track", hosts=hosts)
+    assert mended.status == 0 and mended.notes[0]["step"] == trained + 1
+
+
+@pytest.mark.parametrize("remedy", ["ignore", "apart"])
+def test_not_if_it_ignores_that_or_its_twins_have_differed_anyway(job, remedy):
+    done = job(AVERAGES.replace(" * (1 + average.sum())", ""), 7, "kill", remedy)
+    assert done.status == 0 and any(note["generation"] for note in done.notes)
+
+
+def test_nor_does_one_that_comes_between_two_loops_go_unnoticed(job):
+    done = job("""
+        bias = torch.zeros(2)
+        job.track(model, optimizer)
+        for epoch in job.phases([1, 2, 3]):
+            for step in job.steps(6 * epoch):
+                with step:
+                    model(bias + step.batch).sum().backward()
+                note(is_right=bias.tolist() == [epoch - 1] * 2) if job.replica in step.members else 0
+            bias += 1
+            die_once() if (epoch, job.replica) == (2, 1) else None
+    """)
+    assert done.status == 1 and "lacks `bias`" in done.told("the job has failed")[0]
+    assert all(note["is_right"] for note in done.notes)
+
+
+def test_what_each_phase_builds_or_sets_anew_is_sound(job):
+    done = job("""
+        level = torch.zeros(2)
+        job.track(model, optimizer)
+        for epoch in job.phases([1, 2, 3]):
+            level, scale = torch.full([2], float(epoch)), torch.full([2], 1 / epoch)
+            for step in job.steps(7 * epoch):
+                with step:
+                    die_once() if (step.number, job.replica) == (10, 1) else None
+                    x = level * scale * step.batch
+                    model(x).sum().backward()
+            y = x = model.weight.clone()
+    """)
+    assert done.status == 0 and len(done.told("Plan")) == 1
