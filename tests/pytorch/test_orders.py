@@ -5,9 +5,10 @@ import itertools
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from itertools import islice
+from pathlib import Path
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -15,6 +16,7 @@ pytest.importorskip("torchdata")
 
 import torch
 import xxhash
+import zstandard
 from torch.utils import data
 from torchdata.stateful_dataloader import StatefulDataLoader
 
@@ -24,8 +26,15 @@ from firstfault.torch.loop.inputs import Inputs
 from firstfault.torch.state import heap, snapshot
 from firstfault.torch.state.own import Own
 from firstfault.torch.state.randomness import Randomness
+from tests.pytorch.workers import end_workers
 
 SIZE = 12
+
+
+@pytest.fixture(autouse=True)
+def no_workers_left():
+    yield
+    end_workers()
 
 
 def process(*sources, state=b"", on_pass=None, **options):
@@ -153,10 +162,22 @@ def test_each_new_process_reads_what_the_first_would_have(kind):
     got, state = read(first, 1), first.counted
     wanted, first = got + read(first, 3 * SIZE), None
     for steps in (2, 4, 5, 1, 6, 13, 5):
-        seed(steps, steps)
+        seed(steps, steps), end_workers()
         got += read(later := process(SOURCES[kind](), state=state), steps)
         state, later = later.counted, None
     assert got == wanted
+
+
+KEPT_PLACES = Path(__file__).parents[1] / "fixtures" / "streams-0.3.0.zst"
+
+
+@pytest.mark.parametrize("kind", [each for each in SOURCES if "unseeded" not in each])
+def test_a_place_that_an_earlier_release_saved_resumes_at_the_same_sample(kind):
+    """That release read 19 items, and then those wanted. Unseeded orders go by line numbers."""
+    state, wanted = msgspec.msgpack.decode(zstandard.decompress(KEPT_PLACES.read_bytes()))[kind]
+    got = read(later := process(SOURCES[kind](), state=state), 2)
+    state, _ = later.counted, end_workers()
+    assert got + read(process(SOURCES[kind](), state=state), SIZE) == wanted
 
 
 def test_ranks_that_seed_a_generator_alike_draw_alike_from_it_and_from_no_other():
@@ -441,11 +462,15 @@ def test_a_source_that_carries_a_place_from_pass_to_pass_goes_on_from_there(make
 
 
 def test_a_setting_that_is_back_as_it_was_at_first_is_no_such_place():
-    source, again = ([(at, torch.zeros(8)) for at in range(3)] for _ in range(2))
-    read(own := process(source), 3, take=unlabelled)
-    source[0][1].add_(1)
+    class Levelled(Crops):
+        def __getitem__(self, at):
+            return at, torch.full([8], float(self.cursor))
+
+    read(own := process(data.DataLoader(source := Levelled(), None)), 3, take=unlabelled)
+    source.cursor = 1
     read(own, 2, take=unlabelled)
-    assert read(process(again, state=own.counted), 1, take=lambda each: next(each)[0]) == [2]
+    later = process(data.DataLoader(Levelled(), None), state=own.counted)
+    assert read(later, 1, take=lambda each: next(each)[0]) == [2]
 
 
 def test_it_is_refused_if_its_earlier_passes_lead_elsewhere():
@@ -454,7 +479,6 @@ def test_it_is_refused_if_its_earlier_passes_lead_elsewhere():
         read(process(Pairs(stride=2.0), state=own.counted), 1, take=unlabelled)
 
 
-@pytest.mark.xfail(strict=True, reason="other contents under the same labels may be augmentation")
 def test_so_does_one_whose_items_have_noise():
     def make():
         pairs = Pairs()
@@ -500,22 +524,24 @@ def test_so_it_does_if_each_block_seeds_them_apart():
     assert order(0) == order(1)
 
 
-ITERABLE = pytest.param(
-    lambda source: Order(lambda _: (source[at] for at in range(3))),
-    marks=pytest.mark.xfail(strict=True, reason="it cannot make an item twice"),
-)
-
-
-@pytest.mark.parametrize("loader", [data.DataLoader, ITERABLE])
-def test_an_item_that_did_not_count_is_made_again_under_the_next_phases_settings(loader):
+def test_an_item_that_did_not_count_is_made_again_under_the_next_phases_settings():
     class Shifted(Crops):
         def __getitem__(self, at):
             return self.cursor + at
 
-    own = process(loader(source := Shifted()))
+    own = process(data.DataLoader(source := Shifted()))
     own.open(), next(own.streams[0]), next(own.streams[0]), own.close(), own.put_back()
     source.cursor = 10
-    assert read(own, 3) == [10, 11, 12]
+    assert not own.streams[0].holds_stale_items and read(own, 3) == [10, 11, 12]
+
+
+@pytest.mark.parametrize("workers", [0, 1])
+def test_one_that_cannot_be_made_twice_is_known_to_be_stale(workers):
+    own = process(data.DataLoader(source := Order(lambda own: own.samples), num_workers=workers))
+    own.open(), next(own.streams[0]), own.close(), own.put_back()
+    assert not own.streams[0].holds_stale_items
+    source.passes = 10
+    assert own.streams[0].holds_stale_items
 
 
 @pytest.mark.parametrize(("level", "fetches"), [(0, 2), (10, 4)])
@@ -591,12 +617,48 @@ def test_a_pass_that_has_ended_need_not_be_read_alike_again():
     assert read(resumed([0, 1], own.counted), 5) == [1] * 5
 
 
-@pytest.mark.xfail(strict=True, reason="other contents under the same indices may be augmentation")
-def test_rows_that_the_script_has_shuffled_between_passes_are_resumed_or_refused():
+@pytest.mark.parametrize("form", [data.DataLoader, StatefulDataLoader])
+@pytest.mark.parametrize("before", [3, SIZE, 2 * SIZE])
+def test_rows_that_the_script_has_shuffled_are_refused_in_a_new_process(form, before):
+    read(own := process(form(rows := list(range(SIZE)))), before)
+    rows.reverse(), read(own, 6)
+    with pytest.raises(RefusalError, match="not those that the job has trained on"):
+        read(process(form(list(range(SIZE))), state=own.counted), 1)
+
+
+def test_not_if_it_has_shuffled_them_alike_between_two_passes():
     read(own := process(data.DataLoader(rows := list(range(SIZE)))), SIZE)
     rows.reverse(), read(own, 2)
-    with suppress(RefusalError):
-        assert read(process(data.DataLoader(range(SIZE)), state=own.counted), 2) == read(own, 2)
+    assert read(process(data.DataLoader(rows[:]), state=own.counted), 2) == read(own, 2)
+
+
+class Augmented(Crops):
+    """Its noise cannot be repeated, and it counts its reads."""
+
+    level = 0
+
+    def __getitem__(self, at):
+        self.cursor += 1
+        return at, torch.full([], self.level + random.SystemRandom().random())
+
+
+@pytest.mark.parametrize("form", [data.DataLoader, StatefulDataLoader])
+def test_neither_noise_nor_a_count_nor_a_curriculum_is_refused(form):
+    read(own := process(form(source := Augmented())), 4, take=unlabelled)
+    source.level = 1
+    read(own, 4, take=unlabelled)
+    (again := Augmented()).level = 2
+    assert read(process(form(again), state=own.counted), 1, take=lambda s: next(s)[0]) == [2]
+
+
+def test_a_load_does_not_skip_the_reads_that_move_a_data_set():
+    class Long(Crops):
+        def __len__(self):
+            return SIZE
+
+    read(own := process(StatefulDataLoader(Long(), None)), 9, take=unlabelled)
+    later = process(StatefulDataLoader(Long(), None), state=own.counted)
+    assert read(later, 1, take=unlabelled) == [9]
 
 
 def test_an_item_may_be_a_dict_whose_keys_are_attributes():
@@ -637,7 +699,6 @@ def test_columns_that_are_shuffled_in_a_dict_are_resumed_in_their_order():
     assert read(resumed(own.counted), 5) == read(own, 5)
 
 
-@pytest.mark.xfail(strict=True, reason="the generator may choose each replica's part of an item")
 def test_the_same_items_are_noticed_beside_a_generator_of_noise():
     (own := Own([Stream(range(SIZE), None, 0), torch.Generator()])).load(b"")
     own.open(), next(own.streams[0])

@@ -76,7 +76,7 @@ class Hidden:
 @pytest.fixture(autouse=True)
 def only_the_script(monkeypatch):
     """Neither these tests nor pytest are a part of it."""
-    monkeypatch.setattr("firstfault.torch.state.parts._is_the_scripts", lambda f: f == "script.py")
+    monkeypatch.setattr("firstfault.torch.state.parts.is_the_scripts", lambda f: f == "script.py")
 
 
 def pasted(text):
@@ -314,3 +314,29 @@ def test_no_new_process_goes_on_from_a_reader_that_has_come_to_keep_a_part():
     first = reading("saving()", sizes := "[8] * 9 + [16]", steps=10)
     with pytest.raises(RefusalError, match="lacks `reader`"):
         reading("saving()", sizes, course=first.saved())
+
+
+CURRICULUM = """
+    class Rows(torch.utils.data.Dataset):
+        def __len__(self): return 99
+        def __getitem__(self, at): return at + self.level + shift[0]
+    (rows := Rows()).level, shift = 0, [0]
+    own = [batches := Stream(torch.utils.data.DataLoader(rows), None, 0)]
+"""
+SETTINGS = [("rows.level", "source:dataset.level"), ("shift[0]", "source:<shift>")]
+
+
+@pytest.mark.parametrize(("setting", "name"), SETTINGS)
+def test_a_sources_setting_is_sealed(setting, name):
+    with pytest.raises(RefusalError) as refusal:
+        Process(CURRICULUM, f"{setting} += 1", "next(batches)")
+    assert pasted(refusal.value) == [name]
+    script = CURRICULUM, f"if n == 7: {setting} = 1", "next(batches)"
+    with pytest.raises(RefusalError, match=f"lacks `{name}`"):
+        Process(*script, course=Process(*script).saved())
+
+
+@pytest.mark.parametrize(("setting", "name"), SETTINGS)
+def test_a_new_process_that_sets_it_before_it_reads_does_not_lack_it(setting, name):
+    script = CURRICULUM, "", f"{setting} = n // 6; next(batches)"
+    Process(*script, course=Process(*script).saved())

@@ -1,6 +1,5 @@
 """A stream gives each item once, through dropped attempts and new processes."""
 
-import gc
 import random
 from itertools import chain, islice, repeat
 
@@ -20,6 +19,7 @@ from firstfault.torch.loop.inputs import Inputs
 from firstfault.torch.state import dataloaders, snapshot
 from firstfault.torch.state.own import Own
 from firstfault.torch.state.randomness import Randomness
+from tests.pytorch.workers import end_workers
 
 SIZE = 12
 
@@ -28,7 +28,7 @@ SIZE = 12
 def no_workers_left():
     """Or the next test's would be forked with them, and collect them."""
     yield
-    gc.collect()
+    end_workers()
 
 
 class Stateless(data.IterableDataset):
@@ -144,7 +144,7 @@ def test_drops_and_new_processes_leave_the_order_as_it_would_have_been(kind, wor
         process.attempt(count + 2, counts=False) if is_dropped else None
         used += process.attempt(count)
         state, process = process.own.counted, None
-        gc.collect()  # a new process inherits no workers
+        end_workers()  # a new process inherits no workers
         process = Process(kind, workers, state)
     assert are_whole_passes(used)
     assert used == Process(kind, workers).attempt(len(used))
@@ -249,7 +249,7 @@ def test_a_bare_loader_goes_on_in_new_processes_and_then_in_a_stream(kind, worke
     for count in (3, 0, 4, 7):
         used += (process := Process(kind, workers, state, is_bare=True)).attempt(count)
         state, process = process.own.counted, None
-        gc.collect()
+        end_workers()
     assert are_whole_passes(used + Process(kind, workers, state).attempt(2 * SIZE))
 
 
@@ -263,7 +263,7 @@ def test_a_warm_up_that_repeats_the_last_batch_leaves_a_bare_loader_in_place(kin
     before = first.own.counted
     first.attempt(2)
     after, wanted, first = first.own.counted, first.attempt(2), None
-    gc.collect()
+    end_workers()
     for count in (1, 2):
         later = Process(kind, workers, after, is_bare=True, before=before)
         later.attempt(count, counts=False)

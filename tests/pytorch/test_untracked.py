@@ -91,3 +91,34 @@ def test_what_each_phase_builds_or_sets_anew_is_sound(job):
             y = x = model.weight.clone()
     """)
     assert done.status == 0 and len(done.told("Plan")) == 1
+
+
+def test_an_item_from_a_warm_up_does_not_keep_the_last_phases_settings(job):
+    done = job("""
+        class Levelled(torch.utils.data.IterableDataset):
+            def __iter__(self):
+                return ((at, float(self.level)) for at in range(job.replica, 999, 2))
+
+        stops = 0
+        job.track(model, optimizer, own=[items := job.stream(source := Levelled())])
+        for source.level in job.phases([1, 2]):
+            for step in job.steps(10**6):
+                with step:
+                    die_once() if (step.number, job.replica) == (6, 1) else None
+                    at, level = next(items)
+                    model(torch.ones(2) * at).sum().backward()
+                    if step.is_warm_up and source.level == 1:
+                        open("warm", "w").close()
+                        await_file("stopped")
+                if step.committed and job.replica in step.members:
+                    note(at=at, is_stale=level != source.level)
+                time.sleep(0.05)
+                if step.committed and source.level == 1 and os.path.exists("warm"):
+                    open("stopped", "w").close() if stops else job.stop()
+                    stops += 1
+                if step.committed and source.level == 2 and 1 in step.members:
+                    job.stop()
+    """)
+    own = [note for note in done.notes if note["replica"] == 1]
+    assert done.status == 0 and not any(note["is_stale"] for note in own)
+    assert [note["at"] for note in own] == [*range(1, 2 * len(own), 2)] and len(own) > 6

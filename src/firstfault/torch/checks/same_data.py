@@ -82,7 +82,7 @@ class SameItems:
             is_default = all(each in SameData.defaults for each in orders)
             if is_default or not asked_for_batch:
                 return (b"default " if is_default else b"shards ") + b"".join(shards)
-        if asked_for_batch or own.bare or torch.Generator in map(type, own.objects):
+        if asked_for_batch or own.bare:
             return b""
         counts = skeleton.leaves(
             [each.state_dict() for each in own.objects if type(each) is Counts]

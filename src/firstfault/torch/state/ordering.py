@@ -1,12 +1,15 @@
 """What a source holds that may decide its order, though no `state_dict` need record it.
 
-That is its generators, its epoch and other counts, and any sequence that it shuffles in place. Each
-is named by its path of attributes from the source.
+That is its generators, its epoch and other counts, and any sequence that it shuffles in place. Its
+*settings* are the numbers, strings and heads of sequences that it holds, or that its code reads.
+Each is named by its path of attributes from the source.
 """
 
 import random
+from collections.abc import Collection
 from contextlib import suppress
-from types import CodeType, FunctionType, ModuleType
+from itertools import islice
+from types import FunctionType, ModuleType
 from typing import Any
 
 import numpy
@@ -14,18 +17,20 @@ import torch
 from torch.utils.data.dataloader import _BaseDataLoaderIter
 
 from firstfault.torch import skeleton
-from firstfault.torch.state import draws, trails
+from firstfault.torch.state import draws, parts, trails
 from firstfault.torch.state.counts import Counts
 
 MAX_PARTS = 64
 MAX_IN_A_LIST = 16  # of transforms, stages or data sets. A longer one holds samples
 HEAD = 32  # elements, by which a sequence's order is known
+FEW = 8  # likewise, as a setting
+_PLAIN = int, float, bool, str, type(None)
 _EPOCHS = "epoch", "current_epoch", "cur_epoch"
 _NO_PARTS = type, ModuleType, FunctionType, torch.Tensor, torch.nn.Module, _BaseDataLoaderIter
 
 
 class Ordering:
-    def __init__(self, source: object) -> None:
+    def __init__(self, source: object, on_pass: object = None) -> None:
         self.generators: dict[str, Any] = {}
         found, seen = [("", source)], {id(source)}
         for path, part in found:
@@ -41,6 +46,12 @@ class Ordering:
                     continue
                 seen.add(id(value))
         self.parts: dict[str, Any] = dict(found)
+        members = (each for part in self.parts.values() for each in _members_of(part))
+        functions = (each for each in (on_pass, *members) if type(each) is FunctionType)
+        own = (each for each in functions if parts.is_the_scripts(each.__code__.co_filename))
+        self._variables = {
+            f".<{name}>": get for each in own for name, get in parts.read_by(each).items()
+        }
 
     def states(self) -> dict[str, Any]:
         return {path: draws.state_of(each) for path, each in self.generators.items()}
@@ -50,7 +61,22 @@ class Ordering:
             draws.set_state(self.generators[path], states[path])
 
     def settings(self) -> dict[str, Any]:
-        return {path: v for path, v in self._values() if type(v) in (int, float, bool, str)}
+        kinds: list[tuple[str, Any]] = [(path, type(each)) for path, each in self.parts.items()]
+        own = ((path, kind) for path, kind in kinds if parts.is_its_class(kind))
+        shared = [(f"{path}.{name}", v) for path, kind in own for name, v in vars(kind).items()]
+        values = *shared, *self._values(), *self.variables().items()
+        return {path: mark for path, v in values if (mark := _as_a_setting(v)) is not None}
+
+    def variables(self) -> dict[str, object]:
+        return {path: get() for path, get in self._variables.items()}
+
+    def is_restored(self, path: str, tracked: Collection[object]) -> bool:
+        """By the stream, by a load, or by the library that keeps it private."""
+        holder, _, name = path.rpartition(".")
+        kind: Any = type(part := self.parts.get(holder))
+        is_private = name.startswith("_") and not parts.is_its_class(kind)
+        is_tracked = kind is Counts or any(part is each for each in tracked)
+        return is_private or is_tracked or bool(epochs_in({path: 0}))
 
     def counts(self) -> dict[str, int]:
         """With each epoch that a property shows, as a Hugging Face stream's does."""
@@ -70,14 +96,9 @@ class Ordering:
         inner = [(f"{at}.{name}", v) for at, p in self.parts.items() for name, v in _within(p)]
         return _orders_of(self._values() + inner)
 
-    def named_orders(self, on_pass: object) -> dict[tuple[str, int], bytes]:
-        """Likewise, of those that only its code or that function names."""
-        members = (each for part in self.parts.values() for each in _members_of(part))
-        return _orders_of(_named_by([on_pass, *members]))
-
-    def reached(self, on_pass: object) -> list[object]:
-        members = (each for part in self.parts.values() for each in _members_of(part))
-        return [*self.parts.values(), *(each for _, each in _named_by([on_pass, *members]))]
+    def named_orders(self) -> dict[tuple[str, int], bytes]:
+        """Likewise, of those that only its code names."""
+        return _orders_of([*self.variables().items()])
 
     def _values(self) -> list[tuple[str, Any]]:
         return [("", self.parts[""])] + [
@@ -108,22 +129,27 @@ def _members_of(part: object) -> list[object]:
 
 def _named_by_its_code(part: object) -> list[tuple[str, Any]]:
     """The generators that its methods and functions name."""
-    named = _named_by(_members_of(part))
-    own = ((name, each) for name, each in named if each is not torch.default_generator)
-    return [(name, each) for name, each in own if isinstance(each, draws.GENERATORS)]
+    functions = (each for each in _members_of(part) if type(each) is FunctionType)
+    named = {name: get() for each in functions for name, get in parts.read_by(each).items()}
+    own = ((name, each) for name, each in named.items() if each is not torch.default_generator)
+    return [(f"<{name}>", each) for name, each in own if isinstance(each, draws.GENERATORS)]
 
 
-def _named_by(members: list[object]) -> list[tuple[str, Any]]:
-    """What the functions among these have as globals, or in their closures."""
-    found: dict[str, Any] = {}
-    for function in (each for each in members if type(each) is FunctionType):
-        code = function.__code__
-        for inner in (code, *(each for each in code.co_consts if type(each) is CodeType)):
-            found |= {name: function.__globals__.get(name) for name in inner.co_names}
-        for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
-            with suppress(ValueError):  # it has no value yet
-                found[name] = cell.cell_contents
-    return [(f"<{name}>", each) for name, each in found.items()]
+def _as_a_setting(value: Any) -> object:
+    """It is worked out twice for each item, so a sequence is known by its size and its head."""
+    if (kind := type(value)) in _PLAIN:
+        return ascii(value)
+    if kind in (list, tuple, dict):
+        head = islice(value.values() if kind is dict else value, FEW)
+        return len(value), ascii([each for each in head if type(each) in _PLAIN])
+    if (
+        (kind is numpy.ndarray or (kind is torch.Tensor and value.is_cpu))
+        and value.ndim
+        and all(value.shape)
+    ):
+        with suppress(RuntimeError):  # it is sparse
+            return len(value), ascii(value[(slice(FEW), *[0] * (value.ndim - 1))].tolist())
+    return None
 
 
 def _is_a_part(value: object) -> bool:

@@ -10,7 +10,7 @@ import random
 import sys
 import sysconfig
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from copy import copy
 from enum import Enum, auto
 from functools import cache, partial
@@ -38,6 +38,7 @@ MAX_ITEMS = 256  # of one container, evenly spaced
 
 _OURS = f"{PurePath(__file__).parents[2]}/"
 _LIBRARIES = *{sysconfig.get_path(each) for each in ("stdlib", "purelib", "platlib")}, "<frozen"
+_OVER_A_TUPLE: Any = type(iter(()))
 _STATE = Dataset, Sampler, DataLoader, SimpleNamespace
 _REGISTERED = "_modules", "_parameters", "_buffers"
 _OF_ANY_MODULE = vars(torch.nn.Module()).keys() - {*_REGISTERED}
@@ -95,7 +96,7 @@ def find_the_script() -> dict[str, dict[str, Any]]:
     return {
         name: vars(each)
         for name, each in modules
-        if not name.startswith("__") and _is_the_scripts(vars(each).get("__file__"))
+        if not name.startswith("__") and is_the_scripts(vars(each).get("__file__"))
     }
 
 
@@ -103,7 +104,7 @@ def variables() -> dict[str, object]:
     """Of the script's frames that lead here. No frame is kept, or its loop would never close."""
     frames, frame = [], sys._getframe().f_back
     while frame:
-        frames += [frame] * _is_the_scripts(frame.f_code.co_filename)
+        frames += [frame] * is_the_scripts(frame.f_code.co_filename)
         frame = frame.f_back
     found: dict[str, object] = {}
     for frame in reversed(frames):
@@ -116,7 +117,7 @@ def variables() -> dict[str, object]:
     return found
 
 
-def _is_the_scripts(file: object) -> bool:
+def is_the_scripts(file: object) -> bool:
     if type(file) is not str or file.startswith(_OURS):
         return False
     return not file.startswith(_LIBRARIES) or bool(_home and file.startswith(_home))
@@ -125,12 +126,31 @@ def _is_the_scripts(file: object) -> bool:
 def words_in(function: object, depth: int = 2) -> set[str]:
     """The variables and attributes that a function of the script's names, or one that it calls."""
     function = getattr(function, "__func__", getattr(function, "func", function))
-    if type(function) is not FunctionType or not _is_the_scripts(function.__code__.co_filename):
+    if type(function) is not FunctionType or not is_the_scripts(function.__code__.co_filename):
         return set()
     words = {*function.__code__.co_names, *function.__code__.co_freevars} - {"self"}
     called = [*map(function.__globals__.get, words), *(each for _, each in parts_of(function))]
     callees = (each for each in called if depth and type(each) is FunctionType)
     return words.union(*(words_in(each, depth - 1) for each in callees))
+
+
+def read_by(function: FunctionType) -> dict[str, Callable[[], object]]:
+    """The variables that a function reads from outside itself, each with a way to its value."""
+    code, names = function.__code__, function.__globals__
+    found: dict[str, Callable[[], object]] = {
+        name: partial(names.get, name) for name in _globals_in(code)
+    }
+    for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
+        found[name] = partial(lambda each: next(iter(gc.get_referents(each)), None), cell)
+    return found
+
+
+@cache
+def _globals_in(code: CodeType) -> list[str]:
+    inner = (
+        name for each in code.co_consts if type(each) is CodeType for name in _globals_in(each)
+    )
+    return [*(s.argval for s in dis.get_instructions(code) if s.opname == "LOAD_GLOBAL"), *inner]
 
 
 # Its objects.
@@ -140,7 +160,7 @@ def parts_of(value: Any, with_private: bool = False) -> Iterator[tuple[str, Any]
     """Each with its attribute, if it has one."""
     own: Any = type(value)
     kind = kind_of(value)
-    if kind is Kind.CONTAINER:
+    if kind is Kind.CONTAINER and not issubclass(own, set | frozenset):  # whose order varies
         items = (
             value
             if issubclass(own, list | tuple)
@@ -150,24 +170,24 @@ def parts_of(value: Any, with_private: bool = False) -> Iterator[tuple[str, Any]
     elif own in (zip, enumerate):  # which also keep an old item's tuple, to use it again
         yield from (("", each) for each in value.__reduce__()[1] if type(each) is not int)
     elif kind is Kind.ITERATOR or own in (MethodType, partial):
-        is_private = own is GeneratorType and not _is_the_scripts(value.gi_code.co_filename)
+        is_private = own is GeneratorType and not is_the_scripts(value.gi_code.co_filename)
         for each in gc.get_referents(value):
             if is_private and kind_of(each) is Kind.SCALAR:  # as a progress bar's count is
                 continue
             yield from (
                 ("", one) for one in (gc.get_referents(each) if type(each) is CellType else [each])
             )
-    elif own is FunctionType and _is_the_scripts(value.__code__.co_filename):
+    elif own is FunctionType and is_the_scripts(value.__code__.co_filename):
         for name, cell in zip(value.__code__.co_freevars, value.__closure__ or (), strict=True):
             yield from ((name, each) for each in gc.get_referents(cell))
         yield from (("", each) for each in value.__defaults__ or ())
         yield from list(vars(value).items())
-    elif issubclass(own, type) and _is_its_class(value):
+    elif issubclass(own, type) and is_its_class(value):
         yield from (each for each in list(vars(value).items()) if not each[0].startswith("__"))
-    elif kind in (Kind.MODULE, Kind.OBJECT) and (_is_its_class(own) or _may_be_state(own)):
+    elif kind in (Kind.MODULE, Kind.OBJECT) and (is_its_class(own) or _may_be_state(own)):
         found: dict[str, Any] = {name: getattr(value, name, None) for name in _declared_by(own)}
         found |= vars(value) if own.__dictoffset__ else {}
-        with_private |= _is_its_class(own)
+        with_private |= is_its_class(own)
         for name, part in found.items():
             if kind is Kind.MODULE and name in _REGISTERED:
                 yield from (("" if at.isdigit() else at, each) for at, each in list(part.items()))
@@ -181,7 +201,7 @@ def place_of(value: Any) -> object:
     """A container's size, or where an iterator stands."""
     if type(value) is GeneratorType:
         return value.gi_suspended and _may_stop_midway(value.gi_code)
-    if type(value) is type(iter(())) and all(
+    if type(value) is _OVER_A_TUPLE and all(
         hasattr(each, "__next__") for each in islice(copy(value), MAX_ITEMS)
     ):
         return 0  # as a chain's sources, which are no items
@@ -194,13 +214,13 @@ def _may_stop_midway(code: CodeType) -> bool:
     steps = list(dis.get_instructions(code))
     loops = {each.argval for each in steps if "BACKWARD" in each.opname}
     yields = sum(each.opname == "YIELD_VALUE" for each in steps)
-    return _is_the_scripts(code.co_filename) and max(len(loops), yields) > 1
+    return is_the_scripts(code.co_filename) and max(len(loops), yields) > 1
 
 
 @cache
-def _is_its_class(kind: type) -> bool:
+def is_its_class(kind: type) -> bool:
     module = sys.modules.get(kind.__module__)
-    return kind.__module__ == "__main__" or _is_the_scripts(getattr(module, "__file__", None))
+    return kind.__module__ == "__main__" or is_the_scripts(getattr(module, "__file__", None))
 
 
 @cache
@@ -213,7 +233,7 @@ def _may_be_state(kind: type) -> bool:
 @cache
 def _declared_by(kind: type) -> list[str]:
     """Its slots, and the attributes that may be missing: those that are None, or are asked for."""
-    own = (base for base in kind.__mro__ if _is_its_class(base))
+    own = (base for base in kind.__mro__ if is_its_class(base))
     members = {name: each for base in own for name, each in vars(base).items() if name[:2] != "__"}
     names = [
         name for name, each in members.items() if each is None or type(each) is MemberDescriptorType

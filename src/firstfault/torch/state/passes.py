@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 
 import torch
 
-from firstfault.torch.state import dataloaders, digests, draws, trails
+from firstfault.torch.state import dataloaders, digests, draws, edits, trails
 from firstfault.torch.state.ordering import Ordering
 from firstfault.torch.state.trails import Trail
 
@@ -46,6 +46,9 @@ class Place(NamedTuple):
     # Digests of all that the first item holds, in this pass and in the stream's first.
     first_parts: tuple[bytes, ...] = ()
     original_parts: tuple[bytes, ...] = ()
+    # What of the source was not as in the first pass, as this one began.
+    carried: edits.Condition = {}  # noqa: RUF012
+    moves: bool = False  # reading changes its data set
     # In formats 3 and 4: the loader's generators as the pass began, and with `state`, and what a
     # bare loader's sampler drew the pass from.
     first: tuple[torch.Tensor, ...] = ()
@@ -62,26 +65,27 @@ class Failure(NamedTuple):
 class Pass:
     """It expects the global generators to be its own while it begins or reads."""
 
-    def __init__(self, source: Any, place: Place) -> None:
-        self._source, self.place = source, place
-        self.ordering = Ordering(source)
+    def __init__(self, source: Any, place: Place, on_pass: Callable[[int], object]) -> None:
+        self._source, self.place, self._on_pass = source, place, on_pass
+        self.ordering = Ordering(source, on_pass)
         self._indices = trails.Indices(source)
         self._states: deque[tuple[int, Any, Trail | None, Any]] = deque()  # each after so many
         self._is_opening = True  # until its first item, with which a generator draws its order
         self._iterators: list[tuple[Any, Any]] = []  # by loader, as its last read left them
         self.items: Iterator[Any]
+        self.condition: edits.Condition = {}  # of its source, as it opens
 
     @classmethod
     def begun(
         cls, source: Any, place: Place, on_pass: Callable[[int], object]
     ) -> tuple["Pass", Any]:
         """With its first item."""
-        new = cls(source, place)
+        new = cls(source, place, on_pass)
         ordering, orders = new.ordering, new.ordering.orders()
         new.place = place._replace(first_states=ordering.states(), first_counts=ordering.counts())
-        orders |= ordering.named_orders(on_pass)
-        new.announce(on_pass)
-        announced = ordering.named_orders(on_pass)  # a read may only count or cache in those
+        orders |= ordering.named_orders()
+        new.announce()
+        announced = ordering.named_orders()  # a read may only count or cache in those
         new.open()
         item, now = new.next(), ordering.orders() | announced
         reorders = any(now.get(key, order) != order for key, order in orders.items())
@@ -95,12 +99,13 @@ class Pass:
         )
         return new, item
 
-    def announce(self, on_pass: Callable[[int], object]) -> None:
+    def announce(self) -> None:
         place = self.place
         if place.seeds:
             draws.seed_all(*(draws.seed_of(each, place.number) for each in place.seeds[:-1]))
         self.seed_item(0)
-        on_pass(place.number)
+        self._on_pass(place.number)
+        self.condition = edits.condition_of(self.ordering) if place.trail else {}
 
     def seed_item(self, index: int) -> None:
         if not (place := self.place).seeds:
@@ -127,7 +132,7 @@ class Pass:
         if type(item) is Failure and indices is None:
             self.place = place._replace(errors=place.errors + 1)
         elif item is not END:
-            trail = place.trail and trails.extended(place.trail, indices or item)
+            trail = place.trail and trails.extended(place.trail, item, indices)
             self.place = place._replace(
                 read=place.read + 1,
                 skip=place.skip + 1,

@@ -1,8 +1,10 @@
 """Brings a new process's source to a recorded place in a pass.
 
-A count is not a place: the same number of items may be other items. So each way there ends by
-comparing what it has read with the place's trail. The ways are tried from the quickest on, and if
-none leads there, the process stops before it trains on the wrong samples.
+A count is not a place: the same number of items may be other items. So one rule decides whether a
+way there has arrived. What it has read must have the contents that the job trained on. The same
+labels are enough only if the source stands as it did then, so that the rest can only be noise, or
+the script's own settings. The ways are tried from the quickest on, and if none leads there, the
+process stops before it trains on the wrong samples.
 """
 
 import copy
@@ -29,7 +31,7 @@ class _Way(NamedTuple):
     # Of each earlier pass, since a source or its workers may carry something on from those.
     earlier_items: float = 0
     # The parts of its items that had begun again as in the first pass, which has since been read.
-    carried: tuple[int, ...] = ()
+    carried: tuple[int, ...] | None = None
 
 
 class Untouched(NamedTuple):
@@ -85,13 +87,18 @@ class Resuming:
             self._place = place._replace(state=place.latest, skip=0, state_trail=place.trail)
             self._ordering.set_states(self._scripts_states)
             if reached := self._go(_Way(loads=True), None):
+                warnings.warn(
+                    f"no reading of {type(source).__name__} gives the items that the job has "
+                    "trained on, so its stream goes on from its latest state, unchecked",
+                    stacklevel=1,
+                )
                 return reached
         if place.read == place.last:  # nothing of that pass is left to repeat or to skip
             self._draw_as_then(place.read, set())
             self._ordering.set_counts(self._scripts_epochs)
             for generator, state in self._tracked:
                 generator.set_state(state)
-            return Pass(source, place), END
+            return Pass(source, place, self._on_pass), END
         raise self._other_items()
 
     def _other_items(self) -> RefusalError:
@@ -108,6 +115,12 @@ class Resuming:
         place, source = self._place, self._source
         start = _Way(earlier_items=int(place.reorders))
         loads = [_Way(loads=True)] * (place.state is not None)
+        if (
+            place.moves
+            and dataloaders.is_indexed(source)
+            and not hasattr(source.dataset, "state_dict")
+        ):
+            loads = []  # a load would skip the reads that move it
         if loads and (place.trail or place.reorders):
             is_untested = place.skip < CHECKED_ITEMS
             if dataloaders.is_indexed(source) and not any(self._unloaded()):
@@ -126,13 +139,16 @@ class Resuming:
 
     def _go(self, way: _Way, wanted: trails.Trail | None) -> tuple[Pass, Any] | None:
         place = self._place
-        self._read_earlier(way.earlier_items, first=bool(way.carried))
+        first = _Way(earlier_items=int(place.reorders))
+        self._read_earlier(way.earlier_items, first=way.carried is not None)
         with self._rereading():
             now, kept = self._open(way)
         is_first = True
+        is_alike = all(now.condition.get(name, b"") == was for name, was in place.carried.items())
+        is_alike |= way.loads and not dataloaders.is_indexed(self._source)  # its state says so
         while True:
             is_there = now.place.read == place.read
-            if is_there and wanted and now.place.trail != wanted:
+            if is_there and wanted and not trails.agree(now.place.trail, wanted, is_alike):
                 return None
             if way.draws_on or not is_first:
                 self._draw_as_then(now.place.read, kept)
@@ -144,10 +160,13 @@ class Resuming:
             with self._rereading():
                 item = now.next()
             if is_first and wanted and not way.loads and not _begins_otherwise(now.place, place):
-                if way.carried:
+                is_other = not (is_alike or trails.agree(now.place.first_trail, place.first_trail))
+                if way.carried is not None:
                     if not self._has_caught_up(item, way.carried):
                         raise self._other_items()
-                elif carried := _begun_again(item, place):
+                elif (carried := _begun_again(item, place)) or (
+                    is_other and place.number and way == first
+                ):
                     self._read_on(now, inf)
                     return self._go(_Way(earlier_items=inf, carried=carried), wanted)
             if is_first and way.loads and (is_there or not wanted) and item is not END:
@@ -180,13 +199,13 @@ class Resuming:
         read, trail = place.read - place.skip, place.state_trail
         if not way.loads:
             read, trail = 0, place.trail and trails.EMPTY
-        now = Pass(source, place._replace(read=read, trail=trail, errors=0))
+        now = Pass(source, place._replace(read=read, trail=trail, errors=0), self._on_pass)
         is_by_itself = way.loads and not dataloaders.is_indexed(source)
         kept = set(self._scripts_states if is_by_itself and not place.skip else ())
         ordering.set_states({p: s for p, s in place.first_states.items() if p not in kept})
         counts = place.first_counts
         ordering.set_counts(counts if way.sets_counts else epochs_in(counts))
-        now.announce(self._on_pass)
+        now.announce()
         dataloaders.set_generators(source, place.first)
         before = ordering.states()
         if way.loads:
@@ -207,9 +226,11 @@ class Resuming:
 
     def _read_earlier(self, items: float, first: int) -> None:
         for number in range(first, self._place.number if items else 0):
-            earlier = Pass(self._source, Place(number=number, seeds=self._place.seeds))
+            earlier = Pass(
+                self._source, Place(number=number, seeds=self._place.seeds), self._on_pass
+            )
             with self._rereading():
-                earlier.announce(self._on_pass)
+                earlier.announce()
                 earlier.open()
             self._read_on(earlier, items)
 

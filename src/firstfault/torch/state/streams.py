@@ -18,12 +18,14 @@ from torch.overrides import TorchFunctionMode
 from firstfault.torch import skeleton
 from firstfault.torch.refusal import RefusalError
 from firstfault.torch.state import dataloaders, draws, randomness, readers, trails
+from firstfault.torch.state.edits import Edits
 from firstfault.torch.state.ordering import Ordering
 from firstfault.torch.state.passes import END, Failure, Pass, Place
 from firstfault.torch.state.randomness import Randomness
 from firstfault.torch.state.resuming import Resuming, Untouched
 
 _PLACE = "the place of a stream"
+_SHUFFLED = b"within its pass"  # which no new process can bring about
 
 _Draw = tuple[torch.Generator, torch.Tensor, torch.Tensor]  # with its states before and after
 
@@ -52,6 +54,7 @@ class Stream:
         self._pass: Pass | None = None
         self._is_unseeded = False  # before this attempt
         self.tracked: list[torch.Generator] = []  # in `own=` beside it
+        self.edits = Edits()
         self._seeds: draws.Seeds = ()
         self._at_top: draws.Seeds = ()  # for a first read in this attempt
         self._left: draws.Seeds = ()  # as the last block left the generators, until that read
@@ -187,7 +190,18 @@ class Stream:
 
     def parts(self) -> list[object]:
         """All that its source reaches, which is for the stream to bring back."""
-        return [self, self.source, *Ordering(self.source).reached(self._on_pass)]
+        found = self._ordering()
+        return [self, *found.parts.values(), *found.variables().values()]
+
+    def settings(self) -> dict[str, Any]:
+        """For the seal."""
+        return self.edits.note(self._ordering())
+
+    @property
+    def holds_stale_items(self) -> bool:
+        """They were made under other settings than its source has now, and only once."""
+        are_stale = self._held_under not in (None, self._settings_now())
+        return are_stale and any(each.make is None for each in self._held)
 
     def is_divided_as_before(self) -> bool:
         """Reads its pass from the start, whatever state its source has, to see that."""
@@ -239,6 +253,9 @@ class Stream:
 
     # Reading.
 
+    def _ordering(self) -> Ordering:
+        return self._pass.ordering if self._pass else Ordering(self.source, self._on_pass)
+
     def _settings_now(self) -> dict[str, Any] | None:
         return self._pass.ordering.settings() if self._pass else None
 
@@ -267,17 +284,24 @@ class Stream:
         self._held.append(read._replace(item=_copy_of(read.item)))
 
     def _read(self) -> _Read:
-        found = self._pass.ordering if self._pass else Ordering(self.source)
+        found = self._ordering()
         generators = [each for each in found.generators.values() if type(each) is torch.Generator]
         before = [each.get_state() for each in generators]
         try:
-            with self._own_randomness():
+            with self._own_randomness(), self.edits.reading(self._ordering):
                 item = self._next()
         except RefusalError:
             raise
         except Exception as error:  # as a pass began
             item = Failure(error)
         drawn = [(g, was, g.get_state()) for g, was in zip(generators, before, strict=True)]
+        if self._pass and self.is_checked:
+            place, shuffled = self._pass.place, dict.fromkeys(self.edits.shuffled, _SHUFFLED)
+            carried = place.carried | shuffled if shuffled and place.read > 1 else place.carried
+            self._pass.place = place._replace(
+                carried=carried, moves=place.moves or self.edits.moves_its_data
+            )
+        self.edits.shuffled.clear()
         make = self._pass.maker() if self._pass and type(item) is not Failure else None
         return _Read(item, self._pass.place if self._pass else self._counted, drawn, make)
 
@@ -285,7 +309,7 @@ class Stream:
         """It leaves each generator where it was, since the order may depend on those."""
         states = (ordering := Ordering(self.source)).states()
         try:
-            with randomness.aside():
+            with randomness.aside(), self.edits.reading(self._ordering):
                 return read._replace(item=_copy_of(read.make())) if read.make else read
         except Exception as error:
             return read._replace(item=Failure(error))
@@ -301,6 +325,7 @@ class Stream:
                 source, place, self._on_pass, self._rereading, self._untouched, self.tracked
             )
             self._pass, item = way.reach()
+            self.edits.first = self.edits.first or self._pass.condition
         if item is END:
             if self._is_unseeded or not self._seeds:
                 self._seeds, self._is_unseeded = draws.seeds_now(self._number), False
@@ -311,10 +336,13 @@ class Stream:
                 seeds=self._seeds,
                 reorders=place.reorders,
                 original_parts=place.original_parts,
+                carried=place.carried,
                 length=dataloaders.length_of(source),
                 trail=trails.EMPTY if self.is_checked else None,
             )
-            self._pass, item = Pass.begun(source, place, self._on_pass)
+            new, item = Pass.begun(source, place, self._on_pass)
+            carried = self.edits.carried(new.ordering, new.condition, place.carried)
+            self._pass, new.place = new, new.place._replace(carried=carried)
         if item is END:
             raise RuntimeError(
                 f"pass {place.number} over {type(source).__name__} has no items; give "

@@ -1,8 +1,8 @@
 """A running digest of a pass, by which a new process knows that it skips what had counted.
 
-Sound augmentation need not repeat. So an item is known by its indices where a sampler gives those.
-Otherwise it is known by its whole numbers and its text, which are labels, keys and tokens. Its
-pixels and other measurements count only while those labels have been the same in every item.
+It has all of the items' contents. Sound augmentation need not repeat, so it also has their
+*labels*: the indices where a sampler gives those, and otherwise their whole numbers and their text.
+Pixels and other measurements are labels only while those have been the same in every item.
 """
 
 import dataclasses
@@ -19,25 +19,36 @@ import xxhash
 from torch.utils.data.dataloader import _BaseDataLoaderIter
 
 from firstfault.torch import skeleton
+from firstfault.torch.checks import checksums
 from firstfault.torch.state import dataloaders, digests
 
 MAX_DEPTH = 8
 MAX_PARTS = 16
 LEAST_BYTES = 32  # a smaller part may be as before by chance
 
-# Of all labels; of all the rest; and of each item's labels, or None once two have differed.
-Trail = tuple[bytes, bytes, bytes | None]
-EMPTY: Trail = b"", b"", b""
+# Of all labels; of all the rest; of each item's labels, or None once two have differed; and of all
+# contents, which a pass that an earlier release began does not have.
+Trail = tuple[Any, ...]
+EMPTY: Trail = b"", b"", b"", b""
 
 
-def extended(trail: Trail, item: Any) -> Trail:
-    labels, rest, usual = trail
-    parts = list(_parts(item))
+def extended(trail: Trail, item: Any, indices: str | None) -> Trail:
+    labels, rest, usual, *contents = trail
+    whole = list(_parts(item))
+    if contents:
+        on_host = [checksums.of_all([p]) if isinstance(p, torch.Tensor) else p for p in whole]
+        contents = [xxhash.xxh3_64_digest(contents[0] + _digest(on_host))]
+    parts = [indices] if indices else whole
     own = _digest([part for part in parts if _is_a_label(part)])
     labels = xxhash.xxh3_64_digest(labels + own)
     if usual not in (b"", own):
-        return labels, b"", None
-    return labels, xxhash.xxh3_64_digest(rest + _digest(parts)), own
+        return labels, b"", None, *contents
+    return labels, xxhash.xxh3_64_digest(rest + _digest(parts)), own, *contents
+
+
+def agree(one: Trail | None, other: Trail | None, only_in_labels: bool = False) -> bool:
+    both = zip((one or ())[: 3 if only_in_labels else None], other or (), strict=False)
+    return all(own == theirs for own, theirs in both)
 
 
 def of_all(item: Any) -> bytes:
