@@ -198,6 +198,15 @@ def test_plain_values_that_change_are_listed_once():
     assert said == ["`losses`, `total` would start afresh in a new process"]
 
 
+def test_the_replica_that_has_kept_them_longest_leads():
+    course, leads = Course(), []
+    for members, joined in [((0, 1, 2), ()), ((0, 1, 2), (0,)), ((0, 1, 2), ()), ((0, 2), ())]:
+        course.use(members, joined)
+        course.step += 1
+        leads.append(course.lead)
+    assert leads == [0, 1, 1, 2]
+
+
 def test_a_value_in_which_twins_have_differed_refuses_no_new_process():
     script = "seen = None", "if n > 6: seen = w.clone()"
     first = Process(*script)
