@@ -34,3 +34,26 @@ are worse than lost time. Such a stream now warns, and names `checked=False`.
 
 Each item's indices or labels are hashed. A place with a state also holds the global generators, 10 kB or twice that, and may
 hold two states. A loader whose state does not hold is read from the start of its pass.
+
+## Labels were not enough
+
+Comparing indices let two kinds of source through: one that carries an iterator from pass to pass and adds noise, and one whose rows the script
+shuffles in place. Both gave other samples under the same indices.
+
+| Option | Why it lost, or won |
+|---|---|
+| Build the loader afresh for each pass, by `make(n)`, and compare all contents | A prototype was exact on 23 of 35 sources and refused 12, with none wrong in silence. But every script with a stream would change, and a place in an old checkpoint could not be reached |
+| Keep `job.stream(loader, on_pass)`, with one way there and all contents | Reading from the start of the pass is the only way that suits every source, and it reads a whole corpus again. Augmentation in workers that persist never repeats, so a fault would end the commonest image jobs. Rejected on paper |
+| Keep the ways, and give them one rule | Chosen. All contents must match, unless the source stands as it did when that pass began |
+
+The source is surveyed as each pass begins, and the place holds digests of whatever differs from the first pass. Comparing the whole survey between
+processes would refuse a data set that holds its process's id or start time. The script's own settings are left out, or a curriculum would be
+refused. They are told apart by looking on both sides of each read, and the seal answers for them.
+
+We first meant to require equal contents after every load of a loader's state. A load draws its order anew, so the first item's noise differs, and each
+resume would have read its whole pass again. A load is now passed over only if reading is seen to change a data set that has no state.
+
+So the ways remain, and the code grew. Two limits remain too: nothing can look into workers that persist, and a source's own latest state is still trusted, with a warning, when no reading matches.
+
+An item that a warm-up had read could not be made again under the next phase's settings, if its source is iterable or has workers. Opening the pass again in
+the same process would repeat a shuffle in place. That replica now starts again, with no warm-up.

@@ -195,7 +195,7 @@ def test_neither_is_what_a_new_process_can_do_without(kind):
 
 def test_plain_values_that_change_are_listed_once():
     said = Process(*SOUND["losses"], steps=25).said
-    assert said == ["`losses`, `total` would start afresh in a new process"]
+    assert said == ["untracked, and so to start afresh in a new process: `losses`, `total`"]
 
 
 def test_the_replica_that_has_kept_them_longest_leads():

@@ -29,7 +29,7 @@ def backward(model, batch, weight=1):
     for half in torch.randint(8, (2, 3, 4), generator=torch.Generator().manual_seed(batch)):
         (model(half).square().mean() * weight).backward()
 
-job.track(model, optimizer)
+job.track(model, optimizer, ignore=["alone", "its_optimizer"])
 for step in job.steps(5):
     with step:
         backward(model, step.batch)

@@ -122,3 +122,28 @@ def test_an_item_from_a_warm_up_does_not_keep_the_last_phases_settings(job):
     own = [note for note in done.notes if note["replica"] == 1]
     assert done.status == 0 and not any(note["is_stale"] for note in own)
     assert [note["at"] for note in own] == [*range(1, 2 * len(own), 2)] and len(own) > 6
+
+
+def test_a_steps_tensors_are_not_kept_alive_into_the_next(job):
+    done = job(
+        """
+        import weakref
+
+        def main(best=None):
+            job.track(model, optimizer)
+            last = lambda: None
+            for step in job.steps(8):
+                with step:
+                    logits = model(torch.ones(2, 2))
+                    note(is_kept=last() is not None)
+                    logits.sum().backward()
+                last = weakref.ref(logits)
+                if step.number == 6:
+                    break
+            note(is_kept=False, shape=[*logits.shape])
+
+        main()
+        """,
+        hosts=1,
+    )
+    assert done.status == 0 and [note["is_kept"] for note in done.notes] == [False] * 8

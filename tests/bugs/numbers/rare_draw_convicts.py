@@ -11,7 +11,7 @@ script("""
     job = firstfault.torch.join("checkpoints", checkpoint_steps=1000)
     model = build()
     optimizer = torch.optim.SGD(model.parameters(), lr=0.00001)
-    job.track(model, optimizer)
+    job.track(model, optimizer, ignore=["rng"])
     rng = numpy.random if CONTROL else numpy.random.default_rng([7, job.replica])
     for step in job.steps(4000):
         with step:

@@ -12,7 +12,7 @@ script("""
     import random
     job = firstfault.torch.join("checkpoints")
     model, counts, rng = build(), firstfault.torch.Counts(whole=0), random.Random()
-    job.track(model, torch.optim.SGD(model.parameters(), 0.01), counts, on_load=lambda: os.environ["KIND"] == "on_load" and globals().update(temperature=1 + 0.99**job.step))
+    job.track(model, torch.optim.SGD(model.parameters(), 0.01), counts, on_load=lambda: os.environ["KIND"] == "on_load" and globals().update(temperature=1 + 0.99**job.step), ignore=["rng"])
     temperature = 1 + 0.99**job.step
     for step in job.steps(600):
         with step:

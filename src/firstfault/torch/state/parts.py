@@ -4,13 +4,15 @@ The script's own objects show all their attributes. A library's show their publi
 be state, as a module or a data set can. Loggers, progress bars and pipeline schedules show none.
 """
 
+import ctypes
 import dis
 import gc
+import inspect
 import random
 import sys
 import sysconfig
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from copy import copy
 from enum import Enum, auto
 from functools import cache, partial
@@ -100,7 +102,7 @@ def find_the_script() -> dict[str, dict[str, Any]]:
     }
 
 
-def variables() -> dict[str, object]:
+def variables(known: Collection[str]) -> dict[str, object]:
     """Of the script's frames that lead here. No frame is kept, or its loop would never close."""
     frames, frame = [], sys._getframe().f_back
     while frame:
@@ -108,12 +110,18 @@ def variables() -> dict[str, object]:
         frame = frame.f_back
     found: dict[str, object] = {}
     for frame in reversed(frames):
-        own = frame.f_locals
-        found |= (
-            {f"{frame.f_code.co_name}:{k}" if k in found else k: own[k] for k in own}
-            if found
-            else own
-        )
+        own, at = frame.f_locals, frame.f_code.co_name
+        if own is frame.f_globals and not found:
+            found = dict(own)
+            continue
+        names = {key: f"{at}:{key}" if key in found else key for key in own}
+        found |= {name: own[key] for key, name in names.items()}
+        if known and type(own) is dict and frame.f_code.co_flags & inspect.CO_OPTIMIZED:
+            # Before Python 3.13 that is a copy which the frame keeps, and it would hold one step's
+            # activations through the next. This call stops a tracer from writing it back.
+            ctypes.pythonapi.PyFrame_LocalsToFast(ctypes.py_object(frame), 0)
+            for key in (key for key, name in names.items() if name not in known):
+                del own[key]
     return found
 
 
