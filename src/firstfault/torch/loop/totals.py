@@ -11,7 +11,7 @@ import sys
 import traceback
 from argparse import Namespace
 from collections.abc import Iterator, Sequence
-from types import FrameType, ModuleType, SimpleNamespace
+from types import ModuleType, SimpleNamespace
 
 import numpy
 
@@ -19,6 +19,7 @@ from firstfault.torch import skeleton
 from firstfault.torch.loop.course import Course
 from firstfault.torch.loop.resumed_step import Counted, ResumedStep
 from firstfault.torch.refusal import RefusalError
+from firstfault.torch.state.parts import locals_of
 
 MAX_DEPTH = 2  # as in `self.progress["total"]`
 MAX_PARTS = 1024  # of an object that is looked into
@@ -103,19 +104,11 @@ def _variables(tracked: Sequence[object]) -> Variables:
         if _is_the_scripts(module):
             scopes = {module: frame.f_globals}
             if frame.f_code.co_flags & inspect.CO_OPTIMIZED:
-                scopes[f"{module}.{frame.f_code.co_qualname}"] = _locals(frame)
+                scopes[f"{module}.{frame.f_code.co_qualname}"] = locals_of(frame)
             for scope, names in scopes.items():
                 for name, value in list(names.items()):
                     found |= {(scope, at): n for at, n in _numbers(name, value, kept, MAX_DEPTH)}
     return found
-
-
-def _locals(frame: FrameType) -> dict[str, object]:
-    """Before Python 3.13 the frame keeps this dict, which would keep its old tensors alive."""
-    names = dict(held := frame.f_locals)
-    if type(held) is dict and sys.getrefcount(held) <= 3:  # or `locals()` has it
-        held.clear()
-    return names
 
 
 def _numbers(name: str, value: object, kept: set[int], depth: int) -> Iterator[tuple[str, object]]:

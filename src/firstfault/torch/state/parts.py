@@ -12,7 +12,7 @@ import random
 import sys
 import sysconfig
 from collections import deque
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Iterator
 from copy import copy
 from enum import Enum, auto
 from functools import cache, partial
@@ -21,6 +21,7 @@ from pathlib import PurePath
 from types import (
     CellType,
     CodeType,
+    FrameType,
     FunctionType,
     GeneratorType,
     MemberDescriptorType,
@@ -102,7 +103,7 @@ def find_the_script() -> dict[str, dict[str, Any]]:
     }
 
 
-def variables(known: Collection[str]) -> dict[str, object]:
+def variables() -> dict[str, object]:
     """Of the script's frames that lead here. No frame is kept, or its loop would never close."""
     frames, frame = [], sys._getframe().f_back
     while frame:
@@ -110,18 +111,19 @@ def variables(known: Collection[str]) -> dict[str, object]:
         frame = frame.f_back
     found: dict[str, object] = {}
     for frame in reversed(frames):
-        own, at = frame.f_locals, frame.f_code.co_name
-        if own is frame.f_globals and not found:
-            found = dict(own)
-            continue
-        names = {key: f"{at}:{key}" if key in found else key for key in own}
-        found |= {name: own[key] for key, name in names.items()}
-        if known and type(own) is dict and frame.f_code.co_flags & inspect.CO_OPTIMIZED:
-            # Before Python 3.13 that is a copy which the frame keeps, and it would hold one step's
-            # activations through the next. This call stops a tracer from writing it back.
-            ctypes.pythonapi.PyFrame_LocalsToFast(ctypes.py_object(frame), 0)
-            for key in (key for key, name in names.items() if name not in known):
-                del own[key]
+        own, at = locals_of(frame), frame.f_code.co_name
+        found |= {f"{at}:{k}" if k in found else k: v for k, v in own.items()} if found else own
+    return found
+
+
+def locals_of(frame: FrameType) -> dict[str, object]:
+    """Before Python 3.13 a frame keeps its copy of them, and with it an old step's activations."""
+    found = dict(held := frame.f_locals)
+    if type(held) is dict and frame.f_code.co_flags & inspect.CO_OPTIMIZED:
+        # Or a tracer would fill the copy again, or would write the empty one back.
+        ctypes.pythonapi.PyFrame_LocalsToFast(ctypes.py_object(frame), 0)
+        if sys.getrefcount(held) <= 3:  # or `locals()` has given it to the script
+            held.clear()
     return found
 
 
