@@ -183,6 +183,16 @@ SOUND = {
         "half = model.weight.detach().half()\non_load = lambda: half.copy_(model.weight.data)",
         "on_load()",
     ),
+    "a normed weight": ("torch.nn.utils.spectral_norm(model)", ""),
+    "a weight that is pruned later": (
+        "from torch.nn.utils import prune",
+        "n == 7 and prune.identity(model, 'bias')",
+    ),
+    "a module's extra state": (
+        "class Noted(torch.nn.Module):\n  def get_extra_state(self): return self.notes\n"
+        "shared = [noted := Noted()]; noted.notes = torch.zeros(8)",
+        "noted.notes = noted.notes + w[0]",
+    ),
     "a cache": ("model.mask = None", ""),
 }
 

@@ -202,9 +202,18 @@ def parts_of(value: Any, with_private: bool = False) -> Iterator[tuple[str, Any]
             if kind is Kind.MODULE and name in _REGISTERED:
                 yield from (("" if at.isdigit() else at, each) for at, each in list(part.items()))
             elif (with_private or name[0] != "_") and not (
-                kind is Kind.MODULE and name in _OF_ANY_MODULE
+                kind is Kind.MODULE and _is_pytorchs(value, name)
             ):
                 yield name, part
+
+
+def _is_pytorchs(module: torch.nn.Module, name: str) -> bool:
+    """A module's own books, DDP's, and a weight that pruning or a norm makes for each pass."""
+    return (
+        name in _OF_ANY_MODULE
+        or type(module) is torch.nn.parallel.DistributedDataParallel
+        or not module._parameters.keys().isdisjoint((f"{name}_orig", f"{name}_g"))
+    )
 
 
 def place_of(value: Any) -> object:
