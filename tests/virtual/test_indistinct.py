@@ -97,7 +97,6 @@ def test_a_hang_in_a_long_pass_is_named_once_that_has_taken_a_quarter_more():
     assert verdict.hosts == ["h1"] and verdict.after_s <= 1.25 * 55 + 5
 
 
-@known_issue
 def test_a_hang_is_named_in_time_though_a_sound_pass_takes_almost_as_long():
     assert outcome_of(hang_in_a_long_pass()).verdicts[0].after_s <= 60
 

@@ -12,7 +12,7 @@ from functools import cache, cached_property
 from itertools import islice
 from math import inf
 
-from firstfault.attribution.facts import TRAINING, Facts
+from firstfault.attribution.facts import TRAINING, Facts, waits_beyond_its_host
 from firstfault.attribution.graph import WaitGraph
 from firstfault.evidence.positions import Pause, Position
 from firstfault.job import channels
@@ -237,9 +237,11 @@ class Controls:
 
     def loads_alone(self, rank: int) -> bool:
         """Whether nothing shows a wider cause, which may have come too late to stop the rest."""
-        circle = self._facts.circle(rank)
-        is_shared = self.another_is_idle(rank, circle) or self.another_is_idle(rank, TRAINING)
-        return not is_shared and self._most_have_loaded(circle)
+        facts, circle = self._facts, self._facts.circle(rank)
+        idle = {*self._wholly_idle.get(circle, ()), *self._wholly_idle.get(TRAINING, ())}
+        if (at := facts.positions[rank]) and at.is_busy:  # so it does not share a wait for storage
+            idle = {h for h in idle if not all(map(waits_beyond_its_host, facts.positions_on(h)))}
+        return idle <= {facts.host(rank)} and self._most_have_loaded(circle)
 
     def another_is_idle(self, rank: int, circle: int) -> bool:
         """Whether all ranks are idle on some other host of this circle, as when storage stalls."""

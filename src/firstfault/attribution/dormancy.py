@@ -24,8 +24,7 @@ def dormant_ranks(case: Case) -> Results:
     control = (controls.twin_ahead(at) if is_elastic else None) or _waiter(case, at)
     if not (control or (is_elastic and facts.bundle.has_finishes)):
         return
-    spins = at.spins or at.blocked_on == "device"
-    how, what = ("not moved", "moving") if spins else ("neither moved nor run", "running")
+    how, what = ("not moved", "moving") if at.is_busy else ("neither moved nor run", "running")
     text = f"rank {at.rank} has {how} for {still_s:.1f} s, and waits on nobody"
     events, witness = facts.cite(host), facts.witness(control) if control else None
     absence = Link("absence", host, text, events, at.rank)

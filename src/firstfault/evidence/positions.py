@@ -102,6 +102,11 @@ class Position(Struct, frozen=True, array_like=True, gc=False):
     polls: bool = False
     spins: bool = False  # its main thread runs without a break, and makes no move
 
+    @property
+    def is_busy(self) -> bool:
+        """Whether it waits for nothing outside its host, so that it is at work or has hung."""
+        return self.spins or self.blocked_on == "device"
+
 
 class Probe(Struct, frozen=True, array_like=True, gc=False):
     """How another host responds on the training network."""

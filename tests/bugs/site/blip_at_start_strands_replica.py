@@ -22,7 +22,12 @@ def scenario(s, control):
     until(lambda: s.records("SitOut"), 70) if late else time.sleep(5)
     s.heal("blip")
     (s.root / "go").touch()
-    whole, status = until(lambda: s.whole(1) or s.named(), 100) is True, s.status()
+
+    def is_blamed():  # the cut itself may get a provisional verdict
+        verdicts = [r["verdict"] for r in s.records("Ruling")]
+        return [v for v in verdicts if v["hosts"] and not v["provisional"]] or s.records("Lasted")
+
+    whole, status = until(lambda: s.whole(1) or is_blamed(), 100) is True, s.status()
     verdicts = [r["verdict"]["summary"] for r in s.records("Ruling")]
     return (
         not whole,
