@@ -23,7 +23,6 @@ NAMED_LATE_S = {
     "gpu-dies-as-it-waits-for-a-hung-rank": 71,
     "hang-among-four-faults": 68,
     "hang-as-a-long-first-pass-begins": 81,
-    "hang-behind-a-storage-stall": 97,
     "mismatch-in-a-storage-stall": 163,
 }
 

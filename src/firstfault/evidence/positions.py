@@ -101,6 +101,7 @@ class Position(Struct, frozen=True, array_like=True, gc=False):
     # Its main thread sleeps and wakes, runs an event loop or joins a thread, for who knows what.
     polls: bool = False
     spins: bool = False  # its main thread runs without a break, and makes no move
+    waited_s: float = 0.0  # how far into this stillness it was last seen to sleep or wait
 
     @property
     def is_busy(self) -> bool:

@@ -1,5 +1,7 @@
 """One rank's process, as its agent knows it."""
 
+from math import inf
+
 from firstfault.agent.core.contract import Wait
 from firstfault.agent.core.last_words import LastWords
 from firstfault.evidence.positions import RankState
@@ -22,6 +24,7 @@ class Process:
         self.failed_after_s = 0.0  # likewise
         self.suspension: tuple[float, float] | None = None  # the latest: how long, and its end
         self.wait = Wait()  # as last seen, while it is stalled in no operation
+        self.waited_at_s = -inf  # when it was last seen to sleep or wait there
         self.is_dormant = False  # as in `Position`
         self.words = LastWords(rank)
         self._stepped = (0, 0.0, 0.0)  # the latest step that was seen, when, and how long it took

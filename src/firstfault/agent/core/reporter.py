@@ -317,6 +317,9 @@ class Reporter:
             elif at.blocked_on != "unknown":
                 seen = Wait(at.blocked_on, at.blocked_name, seen.stack)
             process.wait = seen
+            is_busy = seen.on == "device" or seen.manner == "spins"
+            if not is_busy and (seen.on != "unknown" or seen.manner or seen.unwoken_s > 0):
+                process.waited_at_s = now_s
             has_changed = (seen.on, seen.manner) != (before.on, before.manner)
             is_news |= has_changed and (process in idle or now_s < self._watched_until_s)
         return is_news

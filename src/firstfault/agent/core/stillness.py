@@ -248,6 +248,7 @@ class Stillness:
             at.in_thread, process.wait.on, process.wait.name,
             self.main_still_s(process, now_s), process.has_raised and not process.ended,
             process.is_dormant, polls, wait.manner == "spins",
+            max(0.0, still_s - (now_s - process.waited_at_s)),
         )  # fmt: skip
 
 
