@@ -89,12 +89,17 @@ class Site(Script):
         event = replace(event, kind=kind, wall_ns=self._now().wall_ns) if kind else event
         self._decider.on_batch(seal([event]), self._now())
 
-    def first_orders(self, host):
-        """Those that an agent with an empty disk is sent, if any."""
-        blank = Heartbeat(2, 0, 0, 0, (), True)
-        sent = self._decider.on_heartbeat(host, blank, self._now())
-        orders = (each.message for each in sent if isinstance(each, Send))
-        return next((each for each in orders if isinstance(each, Orders)), None)
+    def first_orders(self, host, incarnation=2, within_s=2):
+        """Those that an agent with an empty disk is sent, if any. It is heard no more after."""
+        self._hosts = [each for each in self._hosts if each != host]
+        for _ in range(2 * within_s):
+            blank = Heartbeat(incarnation, 0, 0, 0, (), True)
+            sent = self._decider.on_heartbeat(host, blank, self._now())
+            orders = (each.message for each in sent if isinstance(each, Send))
+            if first := next((each for each in orders if isinstance(each, Orders)), None):
+                return first
+            self.wait(0.5)
+        return None
 
     def probers(self, target):
         """The hosts that are asked to probe it."""

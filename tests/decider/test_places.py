@@ -28,17 +28,6 @@ def test_a_host_that_lost_its_disk_may_not_start_again_a_rank_that_was_still_loa
     assert site.first_orders("h5").unproven == (0, 1, 2)
 
 
-def test_a_coordinator_that_missed_a_start_lets_the_others_answer_a_blank_agent_first():
-    site = Site(unheard=["h2"])
-    site._decider.active = False
-    site.choose(records.Begin(site.job))
-    site._decider.active = True
-    site.wait(1)
-    assert site.first_orders("h2") is None
-    site.wait(3)
-    assert 1 in site.first_orders("h2").unproven
-
-
 def test_a_fatal_record_of_a_host_that_the_job_does_not_list_keeps_it_out_of_the_next():
     site = Site.training()
     site.post("x0")

@@ -69,7 +69,6 @@ def test_a_spare_that_is_switched_off_is_not_named_though_all_coordinators_resta
     assert len(play(*faults, restart, duration_s=80, spares=2).verdicts) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record says that it was heard")
 def test_nor_is_one_that_is_switched_off_just_as_they_do():
     faults = fault("gpu_fatal", "h2", at_s=5.0), fault("host_crash", "h3", at_s=9.0)
     restart = fault("coord_crash", "all", at_s=9.0, for_s=1.0)

@@ -17,6 +17,7 @@ from firstfault.incident import Incident
 from firstfault.job.diagnosis import TestResult
 from firstfault.job.spec import Job
 from firstfault.pool.diagnoses import Diagnoses, Diagnosis, Wanted
+from firstfault.pool.greetings import Greetings
 from firstfault.pool.lifecycle import HostState
 from firstfault.pool.outages import OUTAGES, Outages
 from firstfault.pool.standing import FENCED, Reason, Standings, is_fenced
@@ -37,6 +38,7 @@ class Hosts:
         self.diagnoses = Diagnoses()
         self.paths: dict[tuple[str, str], int] = {}  # that are dead, and when that was found
         self.outages = Outages()
+        self.greetings = Greetings()
         self.halted: dict[str, set[int]] = {}  # holder -> the incidents that wait for its tests
         self.reposted: dict[str, int] = {}  # host -> when a line that was posted again fenced it
         self.answered: set[str] = set()  # the events for which a diagnosis has been queued

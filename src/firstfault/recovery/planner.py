@@ -133,6 +133,13 @@ class Planner:
         reason = f"no rank can be started on {hostlist.brief(hosts)}"
         return self._restart_all("stalled_healing", "no_live_holder", reason)
 
+    def for_blank_agents(self, replicas: Set[int], why: str, is_free: bool) -> Plan | Hold | None:
+        """No host is at fault. If it `is_free`, no step has been trained, and no limit applies."""
+        if not is_free:
+            return self._restart("stalled_healing", why, dead=replicas)
+        plan = self._restart_all("stalled_healing", "no_live_holder", why)
+        return plan if isinstance(plan, Hold) else replace(plan, false_start=True)
+
     def for_operator(self, reason: str) -> Plan | Hold:
         return self._full("operator", "operator", reason)
 

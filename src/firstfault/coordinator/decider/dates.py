@@ -11,6 +11,7 @@ from firstfault.recovery.placement import places_of
 from firstfault.recovery.state import JobState
 
 FOLLOWED_FOR_S = 3 * MAX_STALL_LIMIT_S  # a host that has left, and is not heard
+MISSED = "missed"  # the topic of a note that says so
 
 
 class Dates:
@@ -18,11 +19,16 @@ class Dates:
         self.sat_out_ns: dict[str, int] = {}  # by host, while a replica sits out for want of it
         self.left_ns: dict[str, int] = {}  # by host, if a plan has ended its ranks
         self.outlived: dict[str, int] = {}  # those of them that are known to have been heard since
+        self.missed: dict[str, int] = {}  # and those that are known to have been missed since
 
     def apply(self, entry: records.Entry, state: JobState, before: View) -> None:
         self.outlived.update((h, self.left_ns[h]) for h in entry.outlived if h in self.left_ns)
         if isinstance(entry.record, records.SitOut):
             self.sat_out_ns |= dict.fromkeys(entry.record.hosts, entry.wall_ns)
+        elif isinstance(entry.record, records.Note) and entry.record.topic == MISSED:
+            self.missed.update(
+                (h, self.left_ns[h]) for h in entry.record.hosts if h in self.left_ns
+            )
         elif isinstance(entry.record, records.Begin):
             self.left_ns.clear()
         elif plan := records.plan_of(entry.record):

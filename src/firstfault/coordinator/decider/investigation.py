@@ -59,6 +59,7 @@ class Investigation:
         self.dates = Dates()
         self._silences = Silences(state, roster, open_evidence, self.dates)
         self._leavers = Leavers(state, roster, self.dates)
+        self.unrecorded_leavers = self._leavers.unrecorded
         self._supplies = supplies
         self._patience, self._clocks = Patience(), StallClocks()
         self._troubled: list[tuple[str, ...]] = []
