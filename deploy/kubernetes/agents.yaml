@@ -1,6 +1,7 @@
 # One agent on each training node, in the training image, since it starts the ranks. Ranks end with
 # their container, so a shell keeps that running, and starts an agent again if it ends.
 # Each node has /etc/firstfault: the configuration, ca.pem, probe.key and its own certificate.
+# The image has a user `training`, who runs the ranks. The last two files are root's alone.
 # Leave [hooks] out of the nodes' copy: only coordinators need it, and ranks can read that file.
 # An unchanged script is held after a fault. Only if it resumes, set policy.max_full_restarts.
 # Set agent.data = "/var/lib/firstfault-agent".
@@ -28,7 +29,8 @@ spec:
             - |
               trap 'kill "$agent"; wait "$agent"; exit' TERM
               while :; do
-                firstfault agent --config /etc/firstfault/firstfault.toml --host "$NODE" &
+                firstfault agent --config /etc/firstfault/firstfault.toml --host "$NODE" \
+                  --user training &
                 agent=$!
                 wait "$agent"
                 sleep 1
@@ -36,7 +38,7 @@ spec:
           env:
             - name: NODE
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
-          securityContext: {privileged: true} # for /dev/kmsg
+          securityContext: {privileged: true, runAsUser: 0} # for /dev/kmsg, and for --user
           resources: {limits: {nvidia.com/gpu: 8}}
           volumeMounts:
             - {name: config, mountPath: /etc/firstfault, readOnly: true}

@@ -57,7 +57,7 @@ class Site:
         self.folder, self.pp, self.elastic = folder, pp, elastic
         self.hosts = [f"h{i}" for i in range(dp * pp)]
         self.spares = [f"s{i}" for i in range(spares)]
-        self.agents, self._started = {}, []
+        self.agents, self._started, self.agent_options = {}, [], ()
         self.network = (TwoNetworks if cuts else Loopback)(self.hosts + self.spares, COORDINATORS)
         self._caller = ThreadPoolExecutor(1, initializer=self.network.enter)
         self._began_s = time.monotonic()
@@ -112,7 +112,8 @@ class Site:
             self.start_agent(host)
 
     def start_agent(self, host):
-        self.agents[host] = self._spawn(host, host, "agent", "-c", f"{host}.toml", "--host", host)
+        options = ("-c", f"{host}.toml", "--host", host, *self.agent_options)
+        self.agents[host] = self._spawn(host, host, "agent", *options)
 
     def close(self):
         self.kill_hosts()

@@ -12,8 +12,9 @@ from firstfault.cli.options import cluster_file_option, plain_errors
 @cluster_file_option
 @click.option("--host", help="This host's name in the job.  [default: the machine's name]")
 @click.option("--spare", is_flag=True, help="Join the spare pool if the job does not list it.")
+@click.option("--user", default="", help="Run the ranks as this user. The agent must be root.")
 @click.argument("command", nargs=-1, type=click.UNPROCESSED)
-def agent(path: Path, host: str | None, spare: bool, command: tuple[str, ...]) -> None:
+def agent(path: Path, host: str | None, spare: bool, user: str, command: tuple[str, ...]) -> None:
     """Run this host's agent. Each rank runs COMMAND, or else the file's agent.command.
 
     SIGTERM ends the agent only. Its ranks train on, and the next agent adopts them.
@@ -22,4 +23,4 @@ def agent(path: Path, host: str | None, spare: bool, command: tuple[str, ...]) -
     from firstfault.agent.shell.service import serve
 
     with plain_errors():
-        serve(path, host, spare, command)
+        serve(path, host, spare, command, user)

@@ -97,6 +97,7 @@ def _checks(path: Path, offline: bool) -> Iterator[Check]:
         yield from _as_coordinator(config, table)
     if hosts:
         yield from _as_host(config)
+        yield from _privileges(config, hosts[0])
     if offline:
         return
     if config.credentials and hosts:
@@ -194,6 +195,31 @@ def _as_host(config: Config) -> Iterator[Check]:
     for key, command in (("command", agent.command), ("health_check", agent.health_check)):
         if command and not shutil.which(command[0]):
             yield Check("FAIL", "agent", f"agent.{key}: there is no program {command[0]}")
+
+
+def _privileges(config: Config, host: str) -> Iterator[Check]:
+    """Of the agent that runs here, since this command's own say nothing of those."""
+    from firstfault.agent.shell.setup import RANK_CREDENTIALS, run_folder_of
+    from firstfault.agent.shell.stand_in import PID_FILE
+    from firstfault.rank.run_folder import CREDENTIALS
+
+    run = run_folder_of(config, host)
+    try:
+        policy = os.sched_getscheduler(int((run / PID_FILE).read_text()))
+        theirs = (run / CREDENTIALS).readlink().name if config.credentials else ""
+    except (OSError, ValueError):
+        yield Check("ok", "agent", "none is seen to run here, so its privileges are not checked")
+        return
+    if policy == os.SCHED_RR:
+        yield Check("ok", "agent", "its stand-in has real-time priority")
+    else:
+        effect = "so this host can look frozen when it is short of CPU; grant CAP_SYS_NICE"
+        yield Check("warn", "agent", f"its stand-in has no real-time priority, {effect}")
+    if theirs == RANK_CREDENTIALS:
+        yield Check("ok", "agent", "ranks run as another user, who cannot read this host's key")
+    elif theirs:
+        effect = "so a script can read this host's key; start it as root with --user"
+        yield Check("warn", "agent", f"ranks run as its own user, {effect}")
 
 
 def _has_a_token(folder: Path) -> bool:

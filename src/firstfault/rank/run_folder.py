@@ -2,7 +2,7 @@
 
 job, view               the latest announced, each replaced whole
 addresses               what names stand for (see firstfault.wire.addresses)
-credentials             a link to the agent's, so that ranks follow it to another folder
+credentials             a link to those that its ranks use, which follow it to another folder
 store                   the process that serves an unchanged script's store, on rank 0's host
 bell                    a FIFO that a rank writes to, to make the agent look now
 rank-R-gG.board         the rank's progress (see firstfault.rank.board)
@@ -68,7 +68,7 @@ def stem(rank: int, generation: int) -> str:
 
 def announce(run_dir: Path, value: Job | View) -> None:
     name = "job" if isinstance(value, Job) else "view"
-    replace_file(run_dir / name, _encode(value))
+    replace_file(run_dir / name, _encode(value), mode=0o640)  # its ranks may be another user's
 
 
 def read_job(run_dir: Path) -> Job:

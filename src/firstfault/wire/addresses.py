@@ -129,7 +129,7 @@ class AddressBook:
             self._read_kept()
             known = {name: each.address for name, each in self._entries.items() if each.address}
             if self._kept and known and (known != self._read[1] or not self._kept.exists()):
-                replace_file(self._kept, msgspec.json.encode(known))
+                replace_file(self._kept, msgspec.json.encode(known), mode=0o640)
                 self._read = None, known
 
     def _found(self, name: str) -> str:

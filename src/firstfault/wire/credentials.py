@@ -14,6 +14,7 @@ from typing import Literal, get_args
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from firstfault.files import replace_file
@@ -108,6 +109,25 @@ def rotate(folder: Path, step: Step) -> bool:
     return step != "drop" or len(trusted) > 1
 
 
+def write_rank_credentials(folder: Path, host: str, ranks_folder: Path) -> None:
+    """For ranks that may not read `folder`. They prove their host only to each other.
+
+    Their authority follows from the probe key, which every agent has and no rank. So there is no
+    further file to give out, and `rotate` changes it in the same three steps.
+    """
+    authorities = [_rank_authority(key) for key in dict.fromkeys(tls.probe_keys(folder))]
+    _write_authorities(ranks_folder, (certificate for certificate, _ in authorities))
+    me = Peer("host", host)
+    _write(tls.certificate_path(ranks_folder, me), _issue(me, "", *authorities[0]), mode=0o640)
+
+
+def _rank_authority(probe_key: bytes) -> tuple[x509.Certificate, _Key]:
+    secret = HKDF(hashes.SHA256(), 39, None, b"firstfault ranks").derive(probe_key)
+    # 31 bytes are always below the order of the curve.
+    key = ec.derive_private_key(1 + int.from_bytes(secret[:31]), ec.SECP256R1())
+    return _self_signed(_subject("ranks' authority", secret[31:].hex()), key), key
+
+
 def _issued(
     folder: Path, peers: Iterable[Peer] | None = None
 ) -> Iterator[tuple[Peer, x509.Certificate]]:
@@ -156,15 +176,17 @@ def _authority(folder: Path) -> tuple[x509.Certificate, _Key]:
 
 def _new_authority(role: str = "authority") -> tuple[x509.Certificate, _Key]:
     key = ec.generate_private_key(ec.SECP256R1())
-    name = _subject(role, secrets.token_hex(8))
+    return _self_signed(_subject(role, secrets.token_hex(8)), key), key
+
+
+def _self_signed(name: x509.Name, key: _Key) -> x509.Certificate:
     signs_only = x509.KeyUsage(False, False, False, False, False, True, True, False, False)
-    certificate = (
+    return (
         _builder(name, name, key)
         .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
         .add_extension(signs_only, critical=True)
         .sign(key, hashes.SHA256())
     )
-    return certificate, key
 
 
 def _issue(peer: Peer, address: str, authority: x509.Certificate, authority_key: _Key) -> bytes:

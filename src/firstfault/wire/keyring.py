@@ -119,6 +119,15 @@ class _Followed(Generic[T]):
         return contents
 
 
+_FOR_GOOD: list[_Followed[None]] = []
+
+
+def follow_for_good(paths: list[Path], on_change: Callable[[], None]) -> None:
+    """Calls it now, and on a thread whenever these files have changed."""
+    _FOR_GOOD.append(files := _Followed(paths, on_change))
+    _reader(os.getpid()).watch(files, HURRIED_GAP_S)
+
+
 def _digest(data: bytes) -> str:
     return hashlib.sha256(data).hexdigest()[:8]
 

@@ -16,7 +16,8 @@ def show(site):
     def incident(host):
         count = len(site.get("c0", "/v1/incidents"))
         site.need("a ready spare", lambda: site.get("c0", "/v1/status")["ready_spares"])
-        site.http("c0", "/v1/events", {"id": str(count), "host": host, "lines": [XID]})
+        line = f"[{count + 1:5}.000000] {XID}"
+        site.http("c0", "/v1/events", {"id": str(count), "host": host, "lines": [line]})
         site.need("a swap", lambda: rows()[host]["place"] is None)
         site.http("c0", "/v1/actions/release", {"hosts": [host]})
         return count + 1

@@ -6,7 +6,7 @@ import os
 import signal
 import subprocess
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Protocol, cast
@@ -42,9 +42,10 @@ class TestProcesses:
         host: str,
         address_of: Callable[[str], Address],
         listens_at: Callable[[], Address],
+        wrapper: Sequence[str] = (),
     ) -> None:
-        """The addresses are on the training network."""
-        self._settings, self._host = settings, host
+        """The addresses are on the training network. `wrapper` goes before each command."""
+        self._settings, self._host, self._wrapper = settings, host, wrapper
         self._address_of, self._listens_at = address_of, listens_at
         self._task: asyncio.Task[None] | None = None
 
@@ -70,7 +71,7 @@ class TestProcesses:
         python = self._python()
         try:
             process = await asyncio.create_subprocess_exec(
-                python, str(PROGRAM), json.dumps(self._request(test)),
+                *self._wrapper, python, str(PROGRAM), json.dumps(self._request(test)),
                 stdin=subprocess.PIPE, stdout=subprocess.PIPE, start_new_session=True,
             )  # fmt: skip
         except OSError as error:

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from firstfault import tasks
 from firstfault.agent.core.contract import LookInFolder
+from firstfault.agent.shell.users import User
 from firstfault.job.view import Checkpoint, View
 from firstfault.rank.disk import Disk
 from firstfault.rank.folder import Folder
@@ -19,15 +20,21 @@ from firstfault.rank.lineages import Shape, Unusable
 class FolderLooks:
     """One at a time, so a mount that hangs costs one thread. Other hosts are asked as well."""
 
-    def __init__(self, on_found: Callable[[View, Checkpoint | None, int, float], None]) -> None:
+    def __init__(
+        self,
+        on_found: Callable[[View, Checkpoint | None, int, float], None],
+        user: User | None = None,
+    ) -> None:
         """`on_found` is also given the folder's hash, and how long the look took."""
-        self._on_found = on_found
+        self._on_found, self._user = on_found, user
         self._thread = threading.Thread()
 
     def begin(self, look: LookInFolder) -> None:
         loop = asyncio.get_running_loop()
 
         def run() -> None:
+            if self._user:  # a file server may deny root
+                self._user.open_files_as()
             shape, found, began_s = Shape(look.job.tp, look.job.pp), None, time.monotonic()
             folder = Folder(Disk(Path(os.fsdecode(look.path))), shape, shard=0)
             with suppress(OSError, Unusable):

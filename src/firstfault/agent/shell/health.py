@@ -12,6 +12,7 @@ from typing import IO
 import structlog
 
 from firstfault import tasks
+from firstfault.agent.shell.users import User, run_as
 from firstfault.config.agent import AgentTable
 
 MAX_QUOTED_BYTES = 200
@@ -20,9 +21,11 @@ _log = structlog.get_logger()
 
 
 class HealthCheck:
-    def __init__(self, settings: AgentTable, report: Callable[[str], None]) -> None:
+    def __init__(
+        self, settings: AgentTable, report: Callable[[str], None], user: User | None = None
+    ) -> None:
         """`report` is told why each check failed, or nothing if it passed."""
-        self._settings, self._report = settings, report
+        self._settings, self._report, self._user = settings, report, user
         self._task: asyncio.Task[None] | None = None
 
     def set_idle(self, idle: bool) -> None:
@@ -56,8 +59,8 @@ class HealthCheck:
     async def _run_into(self, output: IO[bytes]) -> str:
         try:
             check = await asyncio.create_subprocess_exec(
-                *self._settings.health_check, stdin=subprocess.DEVNULL, stdout=output,
-                stderr=output, start_new_session=True,
+                *run_as(self._user), *self._settings.health_check, stdin=subprocess.DEVNULL,
+                stdout=output, stderr=output, start_new_session=True,
             )  # fmt: skip
         except OSError as error:
             return f"{self._settings.health_check[0]} cannot be run: {error.strerror}"

@@ -45,6 +45,7 @@ from firstfault.agent.shell.recall import recall
 from firstfault.agent.shell.setup import CodeFile, Paths, Seams, classifier_for, settings_for
 from firstfault.agent.shell.spawn import boot_id
 from firstfault.agent.shell.spool import Bookmarks, Spool
+from firstfault.agent.shell.users import WRITES, run_as
 from firstfault.config.cluster import Config
 from firstfault.effects import Broadcast, Now, Send
 from firstfault.evidence.batch import Batch
@@ -117,8 +118,8 @@ class HostAgent:
         if real:
             pids = self._rank_processes.pids
             self._inventory = HostInventory(pids, paths.run, self._names.host_at)
-        self._health = HealthCheck(config.agent, self._on_health)
-        self._folder_looks = FolderLooks(self._on_checkpoint)
+        self._health = HealthCheck(config.agent, self._on_health, paths.user)
+        self._folder_looks = FolderLooks(self._on_checkpoint, paths.user)
         self._logs: dict[str, Follower] = {}
         self._cursors: dict[str, Cursor] = {}
         self._numbering = Numbering(None)
@@ -216,7 +217,11 @@ class HostAgent:
         later(self._rank_processes.close)
         later(self._health.set_idle, False)
         self._tests = self._seams.tests or TestProcesses(
-            self._config.agent, self.host, self._names.address_of, self._probes.address
+            self._config.agent,
+            self.host,
+            self._names.address_of,
+            self._probes.address,
+            run_as(self._paths.user),
         )
         later(self._tests.stop)
         later(self._disarm)
@@ -345,6 +350,8 @@ class HostAgent:
             self.apply(self._core.on_progress)
 
         bell = self._bell = files.open_bell(self._paths.run / files.AGENT_BELL)
+        if user := self._paths.user:
+            user.share(self._paths.run / files.AGENT_BELL, WRITES)
         self._loop.add_reader(bell, rung)
 
     def _close_bell(self) -> None:

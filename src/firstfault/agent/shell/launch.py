@@ -17,6 +17,7 @@ from typing import Protocol, runtime_checkable
 
 from firstfault.agent.shell import rendezvous, spawn
 from firstfault.agent.shell.spawn import Pid, Spawned, exit_status, find, search, write_down
+from firstfault.agent.shell.users import ERRORS, User
 from firstfault.agent.shell.waiter import Copier, note_exit
 from firstfault.config.addresses import probe_address
 from firstfault.config.cluster import Config
@@ -81,13 +82,14 @@ class Subprocesses:
         first_port: int | None = None,
         console: Callable[[int, Path], int | None] = lambda rank, log: None,
         role: Callable[[], Collection[int]] = tuple,
+        user: User | None = None,
     ) -> None:
         """`first_port` is MASTER_PORT for as long as it need not change.
 
         `console` gives the socket, if any, that gets a copy of what goes to a rank's log.
         `role` gives the places whose ranks have this host's role, unless all do.
         """
-        self._role = role
+        self._role, self._user = role, user
         self.exits: dict[int, tuple[int, int | None]] = {}  # rank -> its generation, and its status
         self._left: list[tuple[Assignment, Spawned]] = []  # by the last agent
         self._shutdown_s, self._stdin = shutdown_s, stdin
@@ -97,6 +99,8 @@ class Subprocesses:
         self._config = config
         self._command = command
         self._environment = {**os.environ, **(environment or {})}
+        if user:
+            self._environment = user.environment(self._environment)
         self._running: dict[
             Assignment, tuple[Spawned, int]
         ] = {}  # with the descriptor being watched
@@ -121,11 +125,11 @@ class Subprocesses:
         with rendezvous.listen(assignment, port) if has_store else nullcontext() as listener:
             console = self._console(assignment.rank, Path(assignment.log_path))
             spawned = spawn.spawn(
-                assignment, command, environment, self._stdin, job.elastic, console
+                assignment, command, environment, self._stdin, job.elastic, console, self._user
             )
             if listener:
                 try:
-                    rendezvous.serve(assignment, listener, spawned.rank)
+                    rendezvous.serve(assignment, listener, spawned.rank, self._user)
                 except OSError:
                     spawned.rank.signal_group(signal.SIGKILL)
                     raise
@@ -134,7 +138,7 @@ class Subprocesses:
     def adopt(self, assignment: Assignment, on_exit: OnExit) -> bool:
         # An agent that died as it started the rank had yet to write the process down. What was
         # read is not written back: a stand-in holds no lock, and may be paused in between.
-        if (spawned := find(assignment)) is None and (spawned := search(assignment)):
+        if (spawned := find(assignment)) is None and (spawned := search(assignment, self._user)):
             write_down(assignment, spawned)
         if spawned:
             self._watch(assignment, spawned, on_exit)
@@ -153,7 +157,9 @@ class Subprocesses:
 
     def trace(self, assignment: Assignment) -> int | None:
         spawned = (
-            self._running[assignment][0] if assignment in self._running else search(assignment)
+            self._running[assignment][0]
+            if assignment in self._running
+            else search(assignment, self._user)
         )
         if spawned:
             write_down(assignment, spawned)
@@ -273,6 +279,9 @@ class Subprocesses:
         if (place := assignment.rank // job.ranks_per_host) in alike:
             role_rank = alike.index(place) * job.ranks_per_host + assignment.local_rank
             role_size = len(alike) * job.ranks_per_host
+        error_file = Path(assignment.log_path).with_suffix(".error.json")
+        if self._user:
+            error_file = error_file.parent / ERRORS / error_file.name
         variables = {
             "RANK": assignment.rank,
             "LOCAL_RANK": assignment.local_rank,
@@ -286,7 +295,7 @@ class Subprocesses:
             "MASTER_ADDR": probe_address(self._config, next(filter(None, holders))).host,
             "MASTER_PORT": port,
             "TORCHELASTIC_RUN_ID": given.get("TORCHELASTIC_RUN_ID", job.name),
-            "TORCHELASTIC_ERROR_FILE": Path(assignment.log_path).with_suffix(".error.json"),
+            "TORCHELASTIC_ERROR_FILE": error_file,
             "TORCHELASTIC_RESTART_COUNT": restarts,
             "TORCHELASTIC_MAX_RESTARTS": job.policy.max_full_restarts if cap is None else cap,
             "TORCHELASTIC_USE_AGENT_STORE": rendezvous.agent_has_store(job),

@@ -18,6 +18,7 @@ from pathlib import Path
 
 from firstfault.agent.shell import store_server
 from firstfault.agent.shell.spawn import Pid
+from firstfault.agent.shell.users import User
 from firstfault.files import replace_file
 from firstfault.job.spec import Job
 from firstfault.job.view import MASTER_PORTS, PORT_TAKEN, View
@@ -81,7 +82,9 @@ def listen(assignment: Assignment, port: int) -> socket.socket:
         ) from None
 
 
-def serve(assignment: Assignment, listener: socket.socket, rank: Pid) -> None:
+def serve(
+    assignment: Assignment, listener: socket.socket, rank: Pid, user: User | None = None
+) -> None:
     """Starts the store beside the process of rank 0."""
     if (ended := rank.open()) is None:
         ended = os.open(os.devnull, os.O_RDONLY)  # readable, as that of an ended process is
@@ -96,15 +99,20 @@ def serve(assignment: Assignment, listener: socket.socket, rank: Pid) -> None:
                 stderr=log,
                 pass_fds=descriptors,
                 start_new_session=True,
-                # A scheduler signals every process, and ranks may then need the store to save.
-                preexec_fn=partial(
-                    signal.pthread_sigmask, signal.SIG_BLOCK, signal.valid_signals()
-                ),
+                env=user.environment(os.environ) if user else None,
+                preexec_fn=partial(_prepare, user),
             )
     finally:
         os.close(ended)
     with suppress(OSError):
         replace_file(_record(assignment), "{} {}".format(*Pid.of(server.pid)).encode())
+
+
+def _prepare(user: User | None) -> None:
+    # A scheduler signals every process, and ranks may then need the store to save.
+    signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+    if user:
+        user.become()
 
 
 def _end_last(assignment: Assignment) -> None:

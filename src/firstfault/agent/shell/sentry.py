@@ -4,8 +4,12 @@ From other hosts, a stalled agent looks like a frozen host. Only a second proces
 them apart. This file runs as a script beside each agent, so it imports little. Its standard input
 is a socket on which the agent beats, and which brings the socket that probes arrive at. It ends
 with the agent, and so lets go of that port.
+
+Load that starves the agent would starve this process too, so it has real-time priority where that
+is allowed, and the stand-in inherits it. Its pages stay in memory.
 """
 
+import ctypes
 import os
 import select
 import socket
@@ -18,6 +22,7 @@ from pathlib import Path
 BEAT_S = 0.25
 STALLED_S = 1.5
 VIGIL_FILE = "vigil"  # in the run folder: when it last missed the agent, and for how long it had
+_MCL_CURRENT = 1  # from sys/mman.h
 
 
 def missed_s(run: Path, since_s: float) -> float:
@@ -27,6 +32,14 @@ def missed_s(run: Path, since_s: float) -> float:
     except (OSError, ValueError):
         return 0.0
     return for_s if at_s > since_s else 0.0
+
+
+def outrank_the_job() -> None:
+    """The lowest real-time priority, which still comes before every ordinary process."""
+    with suppress(PermissionError):  # `doctor` says so
+        os.sched_setscheduler(
+            0, os.SCHED_RR, os.sched_param(os.sched_get_priority_min(os.SCHED_RR))
+        )
 
 
 def _note(run: Path, for_s: float) -> None:
@@ -53,6 +66,7 @@ def _wait_out_a_stall(agent: socket.socket, run: Path, command: list[str], probe
 
 
 def _watch(run: Path, command: list[str]) -> None:
+    ctypes.CDLL(None).mlockall(_MCL_CURRENT)
     agent = socket.socket(fileno=sys.stdin.fileno())
     beats, probes, _, _ = socket.recv_fds(agent, 1, 1)
     while beats:

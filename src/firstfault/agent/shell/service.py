@@ -3,7 +3,9 @@
 import asyncio
 import signal
 from collections.abc import Callable, Sequence
+from dataclasses import replace
 from functools import partial
+from itertools import filterfalse
 from pathlib import Path
 from subprocess import Popen
 from typing import Any
@@ -15,14 +17,21 @@ from firstfault.agent.shell import stand_in
 from firstfault.agent.shell.host import HostAgent
 from firstfault.agent.shell.launch import Subprocesses
 from firstfault.agent.shell.setup import Paths, host_name
+from firstfault.agent.shell.users import User
 from firstfault.config import CONFIG_VARIABLE
 from firstfault.config.cluster import load_config
 from firstfault.evidence.logs.classify import warm
+from firstfault.wire.credentials import write_rank_credentials
+from firstfault.wire.keyring import follow_for_good
+from firstfault.wire.peers import Peer
+from firstfault.wire.tls import certificate_path, probe_key_path
 
 _log = structlog.get_logger()
 
 
-def serve(config_path: Path, host: str | None, spare: bool, command: Sequence[str]) -> None:
+def serve(
+    config_path: Path, host: str | None, spare: bool, command: Sequence[str], user: str = ""
+) -> None:
     """Blocks until SIGTERM or SIGINT. Raises OSError or ValueError if it cannot start."""
     config = load_config(config_path)
     if not (command := command or config.agent.command):
@@ -36,10 +45,29 @@ def serve(config_path: Path, host: str | None, spare: bool, command: Sequence[st
             "the configured job does not list this host; see --host and --spare", host=name
         )
     warm()
-    launcher = Subprocesses(config, command, {CONFIG_VARIABLE: str(config_path.absolute())})
-    paths = Paths.of(config, name)
+    paths = replace(Paths.of(config, name), user=User.named(user) if user else None)
+    if paths.user:
+        _keep_apart(paths.user, paths, name, config_path)
+    variables = {CONFIG_VARIABLE: str(config_path.absolute())}
+    launcher = Subprocesses(config, command, variables, user=paths.user)
     agent = HostAgent(config, name, paths, launcher, spare=spare)
     uvloop.run(_run(agent, partial(stand_in.post, config_path, name, paths)))
+
+
+def _keep_apart(user: User, paths: Paths, host: str, config_path: Path) -> None:
+    """Gives the ranks credentials of their own. Raises ValueError if they could read the host's."""
+    paths.create()
+    needed = [config_path.absolute(), paths.logs]
+    if (folder := paths.credentials) and (theirs := paths.rank_credentials):
+        me = Peer("host", host)
+        for secret in filter(user.can_read, (certificate_path(folder, me), probe_key_path(folder))):
+            raise ValueError(f"{user.name} can read {secret}: make it root's, with mode 600")
+        follow_for_good(
+            [probe_key_path(folder)], partial(write_rank_credentials, folder, host, theirs)
+        )
+        needed.append(certificate_path(theirs, me))
+    for path in filterfalse(user.can_read, needed):
+        raise ValueError(f"ranks need {path}, and {user.name} cannot read it or a folder above it")
 
 
 async def _run(agent: HostAgent, post_stand_in: Callable[[int], Popen[bytes]]) -> None:

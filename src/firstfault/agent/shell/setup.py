@@ -17,6 +17,7 @@ from firstfault.agent.core.contract import Effect, Inventory, Settings
 from firstfault.agent.diagnosis.runner import Runner
 from firstfault.agent.shell.rank_processes import Screen
 from firstfault.agent.shell.spool import StateError
+from firstfault.agent.shell.users import ERRORS, LISTS, PASSES, User
 from firstfault.config.agent import command_digest
 from firstfault.config.cluster import Config
 from firstfault.evidence.batch import Batch
@@ -28,6 +29,7 @@ from firstfault.store.disk import PRIVATE_FOLDER, SHARED_FOLDER, make_folder
 from firstfault.wire.connection import Gate
 
 SHARED_MEMORY = Path("/dev/shm")
+RANK_CREDENTIALS = "rank-credentials"
 
 _log = structlog.get_logger()
 
@@ -38,36 +40,51 @@ class Paths:
     run: Path  # in memory, and empty after a reboot: what ranks and their agent share
     kernel_log: Path | None
     credentials: Path | None = None
+    user: User | None = None  # that runs the ranks, if the agent's own does not
 
     @classmethod
     def of(cls, config: Config, host: str) -> "Paths":
-        """The same however the file's path is spelled, unless 0.2.0.dev1 left ranks under one."""
-        state = (config.agent.data / host).absolute()
-        if _is_another_users(state):
-            state = state.with_name(f"{host}@{os.geteuid()}")
-        if not _run_folder(state).exists():
-            state = Path(os.path.realpath(state))
+        state = _state_folder(config, host)
         return cls(state, _run_folder(state), _kernel_log(config), config.credentials)
 
     @property
     def logs(self) -> Path:
         return self.state / "logs"
 
+    @property
+    def rank_credentials(self) -> Path | None:
+        return self.state / RANK_CREDENTIALS if self.user and self.credentials else self.credentials
+
     def create(self) -> None:
         make_folder(self.state.parent, SHARED_FOLDER)
         for folder in (self.state, self.logs):
             folder.mkdir(PRIVATE_FOLDER, exist_ok=True)
-            if folder.stat().st_uid == os.geteuid():
+            if not self.user and folder.stat().st_uid == os.geteuid():
                 folder.chmod(PRIVATE_FOLDER)  # it may exist already, with logs in it
         self.run.mkdir(PRIVATE_FOLDER, parents=True, exist_ok=True)
         found = self.run.lstat()
         if not stat.S_ISDIR(found.st_mode) or found.st_uid != os.geteuid():
             raise StateError(f"{self.run} is not a folder that this user owns")
-        if self.credentials:
+        if self.user:
+            self._share_with(self.user)
+        if credentials := self.rank_credentials:
             draft = self.run / f"{CREDENTIALS}.{os.getpid()}"
             draft.unlink(missing_ok=True)
-            draft.symlink_to(self.credentials.absolute())
+            draft.symlink_to(credentials.absolute())
             draft.replace(self.run / CREDENTIALS)
+
+    def _share_with(self, user: User) -> None:
+        for folder in (self.state.parent, self.state, self.logs):
+            if (found := folder.lstat()).st_uid != os.geteuid() or (
+                found.st_mode & (stat.S_IWGRP | stat.S_IWOTH) and not found.st_mode & stat.S_ISVTX
+            ):
+                raise StateError(f"with --user, root must own {folder}, and alone may write to it")
+        user.share(self.state, PASSES)
+        for folder in (self.run, self.logs, self.state / RANK_CREDENTIALS):
+            folder.mkdir(exist_ok=True)
+            user.share(folder, LISTS)
+        (errors := self.logs / ERRORS).mkdir(PRIVATE_FOLDER, exist_ok=True)
+        os.chown(errors, user.uid, user.gid, follow_symlinks=False)
 
 
 @dataclass(frozen=True)
@@ -134,6 +151,18 @@ def host_name(config: Config, given: str | None) -> str:
     if not is_host_name(name):
         raise ValueError(f"{name!a} is not a host's name; give one with --host")
     return name
+
+
+def run_folder_of(config: Config, host: str) -> Path:
+    return _run_folder(_state_folder(config, host))
+
+
+def _state_folder(config: Config, host: str) -> Path:
+    """The same however the file's path is spelled, unless 0.2.0.dev1 left ranks under one."""
+    state = (config.agent.data / host).absolute()
+    if _is_another_users(state):
+        state = state.with_name(f"{host}@{os.geteuid()}")
+    return state if _run_folder(state).exists() else Path(os.path.realpath(state))
 
 
 def _is_another_users(state: Path) -> bool:

@@ -21,8 +21,9 @@ from typing import NamedTuple
 import psutil
 
 from firstfault.agent.shell import waiter
+from firstfault.agent.shell.users import READS, WRITES, User
 from firstfault.files import replace_file
-from firstfault.rank.run_folder import VARIABLE, Assignment
+from firstfault.rank.run_folder import VARIABLE, Assignment, open_bell
 from firstfault.store.disk import open_private
 
 # Some builds of Python, such as conda-forge's, have no `os.pidfd_open`. The system call has this
@@ -96,11 +97,12 @@ def spawn(
     stdin: int | None,
     fenced_whole: bool,
     console: int | None = None,
+    user: User | None = None,
 ) -> Spawned:
     """Raises OSError if the command cannot run.
 
     With `fenced_whole`, a rank that fails takes its process group with it. `console` gets a copy of
-    its output.
+    its output. The waiter stays the agent's user, whichever `user` the rank is.
     """
     for suffix in ("exit", "held"):
         assignment.path(suffix).unlink(missing_ok=True)
@@ -109,6 +111,8 @@ def spawn(
         with open(writing, "wb"), ExitStack() as opened:
             log = opened.enter_context(open_private(Path(assignment.log_path), "ab"))
             output, kept = _open_output(assignment.path("out"), opened)
+            if user:
+                _share(assignment, user)
             streams = (kept, log.fileno(), log.fileno() if console is None else console)
             flags = (str(int(flag)) for flag in (fenced_whole, console is not None))
             arguments = (str(assignment.path("exit")), assignment.log_path, *flags)
@@ -119,7 +123,7 @@ def spawn(
                 stdout=output,
                 stderr=output,
                 start_new_session=True,
-                preexec_fn=partial(_split, writing, streams, arguments),
+                preexec_fn=partial(_split, writing, streams, arguments, user),
             )
         if not (told := pipe.read()):
             raise OSError(f"rank {assignment.rank}'s waiter ended with status {child.wait()}")
@@ -130,9 +134,8 @@ def spawn(
 
 def write_down(assignment: Assignment, spawned: Spawned) -> None:
     with suppress(OSError):  # it runs all the same, though a successor must search for it
-        replace_file(
-            assignment.path("pid"), "{} {} {} {}".format(*spawned.rank, *spawned.waiter).encode()
-        )
+        pids = "{} {} {} {}".format(*spawned.rank, *spawned.waiter)
+        replace_file(assignment.path("pid"), pids.encode(), mode=READS)
 
 
 def find(assignment: Assignment) -> Spawned | None:
@@ -144,11 +147,12 @@ def find(assignment: Assignment) -> Spawned | None:
         return None
 
 
-def search(assignment: Assignment) -> Spawned | None:
-    """The same, by the variables of this user's processes, for when the run folder was removed."""
+def search(assignment: Assignment, user: User | None = None) -> Spawned | None:
+    """The same, by the variables of its user's processes, for when the run folder was removed."""
+    uid = user.uid if user else os.getuid()
     for process in psutil.process_iter():
         with suppress(psutil.Error, OSError):
-            if os.getsid(process.pid) != process.pid or process.uids().real != os.getuid():
+            if os.getsid(process.pid) != process.pid or process.uids().real != uid:
                 continue
             if process.environ().get(VARIABLE) == assignment.environment()[VARIABLE]:
                 parent = psutil.Process(process.ppid())
@@ -222,7 +226,16 @@ def _open_output(path: Path, opened: ExitStack) -> tuple[int, int]:
     return output, kept
 
 
-def _split(pipe: int, streams: Sequence[int], arguments: Sequence[str]) -> None:
+def _share(assignment: Assignment, user: User) -> None:
+    """The user can make no file in the run folder."""
+    os.close(open_bell(assignment.path("bell")))
+    assignment.path("exit").touch()
+    for suffix in ("board", "bell", "out", "exit"):
+        user.share(assignment.path(suffix), WRITES)
+    user.share(Path(assignment.log_path), READS)
+
+
+def _split(pipe: int, streams: Sequence[int], arguments: Sequence[str], user: User | None) -> None:
     """Runs between fork and exec. The half that returns becomes the rank, and the other waits.
 
     So the rank never waits for an interpreter to start, and the agent has its pid at once.
@@ -240,6 +253,8 @@ def _split(pipe: int, streams: Sequence[int], arguments: Sequence[str]) -> None:
         finally:
             os._exit(1)
     os.setsid()
+    if user:
+        user.become()
     signal.pthread_sigmask(signal.SIG_SETMASK, mask)
 
 

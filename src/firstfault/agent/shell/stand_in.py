@@ -92,6 +92,7 @@ def _post(
                 stdout=log,
                 stderr=log,
                 start_new_session=True,
+                preexec_fn=sentry.outrank_the_job,
             )
     _beat(ours)
     return shell, ours

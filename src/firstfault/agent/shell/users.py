@@ -1,0 +1,79 @@
+"""The user that runs the job's programs, where the agent is root and keeps the host's key from it.
+
+That user can create no name in any folder that the agent reads or writes, so it cannot lead the
+agent to another file. It reads the run folder and its logs through its group, and the agent makes
+each file that a rank must write.
+"""
+
+import ctypes
+import json
+import os
+import pwd
+import subprocess
+import sys
+from collections.abc import Mapping
+from pathlib import Path
+from typing import NamedTuple
+
+READS, WRITES = 0o640, 0o660  # modes of the agent's files, for the user's group
+LISTS, PASSES = 0o2750, 0o710  # and of its folders. New files in the first get that group
+ERRORS = "errors"  # the user's own folder among the logs, for torchrun's error files
+
+
+class User(NamedTuple):
+    name: str
+    uid: int
+    gid: int
+    groups: tuple[int, ...]
+    home: str
+    umask: int
+
+    @classmethod
+    def named(cls, name: str) -> "User":
+        """Raises ValueError. From now on this process hides no new file from that user's group."""
+        try:
+            found = pwd.getpwnam(name)
+        except KeyError:
+            raise ValueError(f"--user: this machine has no user {name!a}") from None
+        if os.geteuid() != 0:
+            raise ValueError(f"only an agent that runs as root can start ranks as {name}")
+        if 0 in (found.pw_uid, found.pw_gid):
+            raise ValueError(f"--user: {name} is root or in its group, so name another user")
+        groups = tuple(os.getgrouplist(name, found.pw_gid))
+        return cls(name, found.pw_uid, found.pw_gid, groups, found.pw_dir, os.umask(0o022))
+
+    def become(self) -> None:
+        """Between fork and exec. The process loses every capability with it."""
+        os.setgroups(self.groups)
+        os.setgid(self.gid)
+        os.setuid(self.uid)
+        os.umask(self.umask)
+
+    def open_files_as(self) -> None:
+        """In the calling thread alone, and for the rest of its life. See setfsuid(2)."""
+        libc = ctypes.CDLL(None)
+        libc.setfsgid(self.gid)
+        libc.setfsuid(self.uid)
+
+    def environment(self, given: Mapping[str, str]) -> dict[str, str]:
+        return {**given, "HOME": self.home, "USER": self.name, "LOGNAME": self.name}
+
+    def share(self, path: Path, mode: int) -> None:
+        os.chown(path, -1, self.gid)
+        path.chmod(mode)
+
+    def can_read(self, path: Path) -> bool:
+        test = ["/bin/sh", "-c", 'test -r "$0"', str(path)]
+        return (
+            subprocess.run(test, stdin=subprocess.DEVNULL, preexec_fn=self.become).returncode == 0
+        )
+
+
+def run_as(user: User | None) -> list[str]:
+    """What goes before a command. uvloop's children cannot change their user before their exec."""
+    return [sys.executable, "-I", "-S", __file__, json.dumps(user)] if user else []
+
+
+if __name__ == "__main__":
+    (_user := User(*json.loads(sys.argv[1]))).become()
+    os.execvpe(sys.argv[2], sys.argv[2:], _user.environment(os.environ))
