@@ -4,6 +4,7 @@ import pytest
 
 from firstfault import records
 from firstfault.pool.conductor import PATIENCE_S
+from tests.pool.ledgers import to_be_drained
 from tests.pool.site import PoolSite
 from tests.pool.test_conductor import Pool
 from tests.recovery.test_planner import verdict
@@ -51,19 +52,31 @@ def test_a_host_that_stays_out_of_reach(trouble, outcome, returns):
     assert (len(pool.orders), pool.state.aside["h3"].returns) == (1, returns)
 
 
-LOOKS_ALIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="so does a dead switch")
+def out_of_reach(cause):
+    """h3's ports are up, and no packet passes. Only a switch is ever mended by someone else."""
+    is_cut = {"a switch": True, "its adapter": True}
 
+    def outcome(host, test):
+        return "failed" if test.peer and is_cut[cause] else "passed"
 
-@pytest.mark.parametrize("cause", ["a switch", pytest.param("its adapter", marks=LOOKS_ALIKE)])
-def test_a_host_that_nobody_reaches_does_not_stay_fenced(cause):
-    pool = Pool(lambda host, test: "failed" if test.peer and pool.cut else "passed", spares=1)
+    pool = Pool(outcome, spares=1)
     pool.cut.add("h3")
     pool.fail(verdict("h3", trouble="stuck"))
     pool.run(PATIENCE_S + 10, every_s=0.5)
-    if cause == "a switch":
+    so_far = list(pool.values)
+    is_cut["a switch"] = False
+    if not is_cut[cause]:
         pool.cut.clear()
     pool.run(60, every_s=0.5)
-    assert pool.state.host_state("h3") == ("probation" if cause == "a switch" else "quarantined")
+    return pool, so_far
+
+
+def test_a_host_that_nobody_reaches_gets_no_place_and_no_drain_until_that_ends():
+    (sound, before), (broken, the_same) = map(out_of_reach, ("a switch", "its adapter"))
+    assert before == the_same and broken.orders
+    assert (sound.state.host_state("h3"), to_be_drained(sound)) == ("probation", [])
+    assert "h3" not in broken.state.pool() and to_be_drained(broken) == []
+    assert broken.state.aside["h3"].standing == "suspect"
 
 
 def test_a_struck_spare_that_gets_a_place_first_is_tested_once_it_is_idle_again():

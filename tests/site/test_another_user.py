@@ -160,6 +160,7 @@ def test_the_stand_in_of_a_stalled_agent_comes_before_every_ordinary_process(bui
     site.start_agent("h0")
     site.until("it starts", lambda: "agent started" in (site.folder / "h0.log").read_text())
     agent = psutil.Process(site.agents["h0"].pid)
+    site.until("it is posted", lambda: any(each.children() for each in agent.children()))
     agent.suspend()
 
     def stand_ins():

@@ -1,16 +1,19 @@
 """Starving agents or coordinators may cost time, but never a wrong name or a needless sit-out."""
 
 import pytest
+from msgspec.structs import replace
 
 from firstfault.agent.core.contract import Handshake
 from firstfault.agent.core.probes import Prober
 from firstfault.agent.core.stillness import Pauses
 from firstfault.job.spec import CAUTIOUS_TIMING
+from firstfault.observe.roster import Roster
 from firstfault.sim.checker.deadline import late_verdicts
 from firstfault.sim.checker.run import Run
+from firstfault.sim.physical.physics import Physics
 from firstfault.sim.virtual.run import play
 from tests.virtual.scenes import fault, scene
-from tests.virtual.starving import KINDS, starved, trial, wrong_answers
+from tests.virtual.starving import KINDS, drawn, starved, trial, wrong_answers
 
 TIMING = {"step_s": 2.0, "collective_timeout_s": 600.0, "resync_s": 30.0}
 
@@ -79,9 +82,55 @@ def test_a_dead_path_between_two_sleepers_does_not_restart_the_job():
     assert trial("everything", 2039).endswith(": 0 []")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_an_agent_that_sleeps_through_the_time_out_as_its_ranks_start_is_not_named():
-    assert trial("attribution", 3072, is_long=True).endswith(": 0 []")
+    scenario, who, longest_s, share = drawn("attribution", 3072, is_long=True)
+    with starved(KINDS[who], longest_s, 3072, share):
+        run = Run(scenario, play(scenario).observer.history)
+    findings = [finding for each in run.judgements for finding in each.verdict.findings]
+    assert [each.leads for each in findings if each.rule == "mute_host"] == [("h2",)]
+    assert not any(each.hosts for each in findings) and not run.state.standings.reasons
+    # Its rank did keep its replica from starting, which the checker is not told.
+    assert {
+        replica for _, plan in run.plans if plan.scope == "partial" for replica in plan.replicas
+    } == {0}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a frozen host looks the same")
+def test_nor_does_its_replica_sit_out_while_it_trains():
+    assert trial("attribution", 5011, is_long=True).endswith(": 0 []")
+
+
+def frozen_as_it_starts(monkeypatch, spares):
+    """A replacement's host. Only its processes stop, so it leaves what a sleeping agent does."""
+    monkeypatch.setattr(Physics, "kernel_runs", lambda *_: True)
+    scenario = scene(
+        fault("rank_crash", "h3", id="crash"),
+        fault("host_freeze", "holder:h3", on="resync", of="crash", for_s=20.0),
+        job={"spares": spares},
+        timing={"collective_timeout_s": 6.0, "resync_s": 3.0},
+        duration_s=35,
+    )
+    run = Run(scenario, play(scenario).observer.history)
+    return run, [each.verdict.findings[0] for each in run.judgements[1:]]
+
+
+@pytest.mark.parametrize("spares", [0, 4])
+def test_nor_is_a_host_that_froze_then_and_its_replica_trains_again(monkeypatch, spares):
+    run, later = frozen_as_it_starts(monkeypatch, spares)
+    assert [(each.hosts, len(each.leads)) for each in later] == [((), 1)]
+    assert not (run.state.aside or run.state.view.parked or run.state.view.healing)
+
+
+def test_it_is_named_if_no_load_could_have_silenced_its_stand_in(monkeypatch):
+    hear = Roster.hear
+    monkeypatch.setattr(
+        Roster,
+        "hear",
+        lambda own, h, beat, *rest: hear(own, h, replace(beat, has_priority=True), *rest),
+    )
+    monkeypatch.setattr(Roster, "hear_again", lambda *_: False)
+    _, later = frozen_as_it_starts(monkeypatch, spares=4)
+    assert [(each.outcome, len(each.hosts)) for each in later] == [("attributed", 1)]
 
 
 def probed(is_missed, kernel_runs_until_s):

@@ -200,17 +200,15 @@ def _as_host(config: Config) -> Iterator[Check]:
 def _privileges(config: Config, host: str) -> Iterator[Check]:
     """Of the agent that runs here, since this command's own say nothing of those."""
     from firstfault.agent.shell.setup import RANK_CREDENTIALS, run_folder_of
-    from firstfault.agent.shell.stand_in import PID_FILE
+    from firstfault.agent.shell.stand_in import has_priority
     from firstfault.rank.run_folder import CREDENTIALS
 
     run = run_folder_of(config, host)
-    try:
-        policy = os.sched_getscheduler(int((run / PID_FILE).read_text()))
-        theirs = (run / CREDENTIALS).readlink().name if config.credentials else ""
-    except (OSError, ValueError):
+    if (is_first := has_priority(run)) is None:
         yield Check("ok", "agent", "none is seen to run here, so its privileges are not checked")
         return
-    if policy == os.SCHED_RR:
+    theirs = (run / CREDENTIALS).resolve().name if config.credentials else ""
+    if is_first:
         yield Check("ok", "agent", "its stand-in has real-time priority")
     else:
         effect = "so this host can look frozen when it is short of CPU; grant CAP_SYS_NICE"

@@ -78,6 +78,8 @@ class Planner:
         self._barred = state.standings.aside_without(cleared)
         self._barred.update(host for closing in closings for host in closing.aside)
         self._barred.update(self._closings.hosts_waiting("broken"), supply.unfit)
+        mute = (host for f in self._findings if f.trouble == "healing" for host in f.leads)
+        self._barred.update(set(mute).intersection(supply.unreachable))  # it could start no rank
 
     def closings(self, *, ending: bool = False) -> tuple[Closing, ...]:
         return self._closings.of(self._verdicts, self._spared, ending=ending)

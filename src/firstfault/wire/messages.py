@@ -139,6 +139,7 @@ class Heartbeat(Struct, frozen=True, array_like=True, gc=False, tag="heartbeat")
     checkpoint_path: bytes = b""  # of the folder in which its ranks save
     passed_over: PassedOver | None = None  # the latest
     looked_s: float | None = None  # since the start of a look in that folder that has just ended
+    has_priority: bool = False  # its stand-in would run however busy the host is
 
 
 class PackedJob(Struct, frozen=True, array_like=True):

@@ -130,6 +130,7 @@ class HostAgent:
         self._bookmark_at_s = inf
         self.ledgers: set[int] = set()  # that it has had orders from, if it serves one job
         self._own_job: int | None = None  # the slot at which it began
+        self._has_priority: bool | None = None  # its stand-in, which is posted after its start
         self._open = False
 
     async def start(self) -> None:
@@ -557,7 +558,9 @@ class HostAgent:
         if isinstance(message, Batch):
             message = self._stamped(message)
         elif isinstance(message, Heartbeat):
-            message = self._names.complete(message)
+            if self._has_priority is None and self._has_real_ranks:
+                self._has_priority = stand_in.has_priority(self._paths.run)
+            message = replace(self._names.complete(message), has_priority=bool(self._has_priority))
         if self._seams.courier and isinstance(message, Batch):
             self._seams.courier(message, partial(self._links.send, names, message))
         else:

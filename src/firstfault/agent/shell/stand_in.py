@@ -105,6 +105,13 @@ def _beat(to_sentry: socket.socket) -> None:
         asyncio.get_running_loop().call_later(sentry.BEAT_S, _beat, to_sentry)
 
 
+def has_priority(run: Path) -> bool | None:
+    """Whether the stand-in would run however busy its host is. None if none is posted."""
+    with suppress(OSError, ValueError):
+        return os.sched_getscheduler(int((run / PID_FILE).read_text())) == os.SCHED_RR
+    return None
+
+
 def relieve(paths: Paths) -> None:
     """Ends an earlier agent's stand-in, and waits until it has let go of the port."""
     path = paths.run / PID_FILE

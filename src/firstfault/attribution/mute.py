@@ -1,0 +1,33 @@
+"""A *mute* host's kernel answers, and neither its agent nor a stand-in does.
+
+If its stand-in has real-time priority, no load explains that, so the host has frozen. If not, those
+two may only be short of CPU. Ranks that have trained need neither, so a job that waits for them
+shows that they have stopped too. Ranks that have not may only be waiting for their agent. Such a
+host is a lead, and its replica moves with nobody blamed.
+"""
+
+from firstfault.attribution.case import Case, name_hosts
+from firstfault.attribution.results import NOBODY, Draft
+from firstfault.attribution.verdict import Link
+
+
+def may_be_starved(case: Case, host: str) -> bool:
+    return case.facts.silences[host].may_be_starved and case.reach.kernel_answers(host)
+
+
+def kept_out(case: Case, hosts: list[str], window_s: float) -> Draft:
+    facts = case.facts
+    return Draft(
+        rule="mute_host",
+        outcome="unattributed",
+        trouble="healing",
+        summary=f"ranks do not start to train on {name_hosts(hosts)}, where no agent answers",
+        ranks=tuple(sorted(rank for host in hosts for rank in facts.ranks_on(host))),
+        proof=NOBODY,
+        links=[
+            Link("absence", hosts[0], f"the kernel of {hosts[0]} answers, and its agent does not")
+        ],
+        may_resume=window_s < facts.timing.collective_timeout_s,
+        check="Check whether its processes are frozen, or short of CPU.",
+        leads=tuple(hosts),
+    )
