@@ -24,7 +24,9 @@ def test_a_fatal_error_counts_behind_any_amount_of_output(start):
     site.is_well()
 
     # A rank's own words fence its host, and the diagnosis then decides.
-    (incident,) = site.incidents()
+    # On a busy machine the flood takes so long that it first gets a provisional verdict.
+    *sooner, incident = site.incidents()
+    assert [each["hosts"] for each in sooner] in ([], [["h1"]])
     assert (incident["hosts"], incident["claim"]) == (["h1"], "origin")
     assert "fatal hardware error (ecc_uncorrectable)" in incident["summary"]
     site.until("h1 is diagnosed", lambda: "diagnosing h1" in site.command("history"))

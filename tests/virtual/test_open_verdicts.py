@@ -21,9 +21,10 @@ def played(*faults, **tables):
     return Run(scenario, run(scenario))
 
 
-def test_a_hang_is_named_in_time_by_processes_that_run_a_twentieth_of_the_time():
+@pytest.mark.parametrize("who", ["agents", "coordinators"])
+def test_a_hang_is_named_in_time_by_processes_that_run_a_twentieth_of_the_time(who):
     timing = REAL | {"step_s": 2.0}
-    with starved(KINDS["agents"], 6.0):
+    with starved(KINDS[who], 6.0):
         seen = played(fault("gpu_hang", "h1", at_s=20), job=THREE, timing=timing, duration_s=85)
     assert not list(late_verdicts(seen))
 

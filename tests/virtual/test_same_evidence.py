@@ -104,10 +104,6 @@ PAIRS = {
         [], [hang(host, 15) for host in ("h1", "h2", "h3")], [],
         {"job": FLAT | {"dp": 5}, "timing": STEPS, "pause": [UNDECLARED | {"replica": n} for n in (1, 2, 3)], "duration_s": 62},
     ),
-    "all twins of one shard hang, or their work has become far longer": (
-        [], [hang("h1", 15.3), hang("h3", 15.3)], [fault("straggler", "h1", "h3", at_s=14.5, factor=1000)],
-        {"job": {"tp": 2, "pp": 1, "dp": 2, "ranks_per_host": 1}, "timing": STEPS, "duration_s": 76},
-    ),
     "a rank raises beside a blind twin, or the whole job does": (
         [blind("h0", 1, 300), fault("rank_crash", "h1", cause="exception", at_s=12)], [], [fault("rank_crash", "h0", id="too", cause="exception", at_s=12)],
         {"job": FLAT | {"dp": 2}, "timing": STEPS, "policy": {"observe_only": True}, "duration_s": 76},

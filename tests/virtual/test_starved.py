@@ -8,7 +8,6 @@ from firstfault.agent.core.probes import Prober
 from firstfault.agent.core.stillness import Pauses
 from firstfault.job.spec import CAUTIOUS_TIMING
 from firstfault.observe.roster import Roster
-from firstfault.sim.checker.deadline import late_verdicts
 from firstfault.sim.checker.run import Run
 from firstfault.sim.physical.physics import Physics
 from firstfault.sim.virtual.run import play
@@ -59,15 +58,7 @@ def test_coordinators_that_are_held_up_again_and_again_name_a_dead_host_in_time(
     assert [each.verdict.hosts for each in run.judgements] == [("h3",)]
 
 
-def test_they_name_a_hang_in_time_too():
-    timing = {"step_s": 2.0, "collective_timeout_s": 600.0, "resync_s": 30.0}
-    job = {"tp": 1, "pp": 1, "dp": 3}
-    scenario = scene(fault("gpu_hang", "h1", at_s=20), job=job, timing=timing, duration_s=85)
-    with starved(KINDS["coordinators"], 6.0):
-        assert not list(late_verdicts(Run(scenario, play(scenario).observer.history)))
-
-
-def test_they_name_a_dead_host_if_the_agents_are_held_up_too_and_have_no_count():
+def test_so_they_do_if_the_agents_are_held_up_too_and_have_no_count():
     scenario = scene(fault("host_crash", "h3", at_s=20), timing=TIMING, duration_s=80)
     with starved(KINDS["both"], 1.5, seed=1):
         run = Run(scenario, play(scenario).observer.history)
