@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from firstfault.attribution.rules import examine
 from firstfault.evidence.events import Fault
-from firstfault.evidence.positions import NOT_YET_READ, UNWATCHED_S, NotedRecord, Resending
+from firstfault.evidence.positions import NOT_YET_READ, UNWATCHED_S, NotedRecord, Op, Resending
 from firstfault.job.spec import Job
 from tests.attribution.scene import LONG, Scene, dp, recv
 
@@ -234,3 +234,20 @@ def test_a_chain_does_not_say_that_a_rank_waits_for_one_that_nobody_has_seen():
     scene.others_wait_on_rank_2(probes={"h2": ("silent", 6.1)})
     waits = [x for x in scene.verdict().findings[0].chain if x.on_host == "h2" and x.op]
     assert waits and all(x.on_rank is None and "not been seen" in x.text for x in waits)
+
+
+@pytest.mark.parametrize(("still_s", "named"), [(11.0, ()), (51.0, ("h2",))])
+def test_a_rank_that_is_last_to_meet_may_wait_for_name_servers_whatever_the_time_out(
+    still_s, named
+):
+    scene, meeting = Scene(timeout_s=10), Op("join@0:6:1", 1, "init_process_group")
+    scene.job = replace(scene.job, elastic=False)
+    probes = {f"h{rank}": ("answered", still_s) for rank in range(6)}
+    scene.report(2, meeting, state="loading", still_s=still_s, step=0, enqueued=0, probes=probes)
+    for rank in (0, 1, 3, 4, 5):
+        first = Op("pg0@0:6:1", 1, "allreduce")
+        scene.report(
+            rank, first, done=[meeting], still_s=still_s, step=0, enqueued=1, probes=probes
+        )
+    verdict = scene.verdict()
+    assert (verdict.hosts if verdict else ()) == named

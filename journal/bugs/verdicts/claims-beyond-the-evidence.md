@@ -13,6 +13,8 @@ fetched it, and elsewhere the verdict now says only what holds for every story.
 | A returning switch got "the job has been held up for 68 s" | A connection in back-off was a lead of that age, and dated the stall of hosts that trained | No stall is older than its suspects' last move |
 | A frozen host went unmentioned beside a hang | A starved agent leaves the same evidence | Every verdict lists such hosts as leads |
 | A kill and an Xid on one host gave two unrelated verdicts | The record was on its way as the first was given | The second refines the first |
+| With a 10 s time-out, the last rank out of `init_process_group` was named while name servers were silent | It was stuck in an operation that its peers had finished | That operation gets 50 s |
+| A first pass of 55 s on the device got every host named | Each was stuck in its own group's operation, and no rule compared the groups | Separate groups that are all in the same operation are one cause |
 | Racks were named from a default of 16 hosts | | No default |
 
 A stuck connection to a server still names nobody and waits for the time-out. Moving its replica once would mend a bad
