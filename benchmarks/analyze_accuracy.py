@@ -2,14 +2,16 @@
 
     python -m benchmarks.analyze_accuracy [--runs 1020] [--first-seed 150000]
 
-An answer is right, holds the truth (every culprit is a candidate), leaves a culprit out, or names
-an innocent. The kinds of tests/analyze/judge/outright.py also check the claim.
+An answer is exact, has the culprits as its first leads, has them further down, or lacks one. It is
+false if it names an innocent, claims a fault on a sound host, or is ambiguous and lacks a culprit.
 """
 
+import os
 import random
 import shutil
 import tempfile
 from collections import Counter
+from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -17,6 +19,7 @@ from pathlib import Path
 import click
 
 from firstfault.analyze.report import analyze
+from firstfault.attribution.verdict import HostLead
 from tests.analyze import outright
 from tests.analyze.arrangements import ARRANGEMENTS, COLLECTED, OBSCURING
 from tests.analyze.incidents import KINDS, ONE_HOST, Incident
@@ -34,16 +37,34 @@ def judge(case: str, seed: int) -> str:
         folder = Path(scratch)
         if case in outright.KINDS:
             outright.KINDS[case](job := outright.Job(seed))
-            return outright.score(job, analyze(job.write(folder)).verdict)
+            verdict = analyze(job.write(folder)).verdict
+            result = outright.score(job, verdict)
+            if result in ("right", "innocent", "overclaimed"):
+                return "exact" if result == "right" else result
+            return inexact(verdict.outcome, verdict.hosts, verdict.leads, job.culprits)
         write = write_logs if case in LOGS else write_dumps
         outcome, culprits = write(case, seed, folder)
         verdict = analyze(folder).verdict
     named = set(verdict.hosts if case in LOGS else map(str, verdict.ranks))
     if (verdict.outcome, named) == (outcome, culprits):
-        return "right"
+        return "exact"
     if verdict.outcome == "attributed" and named - culprits:
         return "innocent"
-    return "holds the truth" if named >= culprits else "missed"
+    listed = verdict.hosts if case in LOGS else tuple(map(str, verdict.ranks))
+    return inexact(verdict.outcome, listed, verdict.leads, culprits)
+
+
+def inexact(
+    outcome: str, named: Sequence[str], leads: Sequence[HostLead], culprits: set[str]
+) -> str:
+    if outcome == "ambiguous" and not culprits <= set(named):
+        return "false list"
+    in_order = list(dict.fromkeys((*named, *(lead.host for lead in leads))))
+    if not culprits:
+        return "no culprit, and ambiguous"
+    if set(in_order[: len(culprits)]) == culprits:
+        return "first lead"
+    return "later lead" if culprits <= set(in_order) else "missed"
 
 
 def write_logs(case: str, seed: int, folder: Path) -> tuple[str, set[str]]:
@@ -87,7 +108,7 @@ def write_dumps(case: str, seed: int, folder: Path) -> tuple[str, set[str]]:
 @click.option("--runs", default=1020)
 @click.option("--first-seed", default=150_000, help="Lower seeds were used in development.")
 def main(runs: int, first_seed: int) -> None:
-    with ProcessPoolExecutor(4) as pool:
+    with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         for case in (*LOGS, *DUMPS, *outright.KINDS):
             seeds = range(first_seed, first_seed + runs)
             results = list(pool.map(partial(judge, case), seeds, chunksize=20))

@@ -515,7 +515,7 @@ def a_restart_moves_ranks_and_appends(job):
 
 
 def score(job: Job, verdict) -> str:
-    """ "innocent" and "overclaimed" are wrong answers. "missed" leaves out what the files show."""
+    """The first two and "false list" are wrong. "missed" leaves out what the files show."""
     named = set(verdict.hosts)
     if verdict.outcome == "attributed" and named - job.culprits:
         return "innocent"
@@ -524,6 +524,8 @@ def score(job: Job, verdict) -> str:
     is_exact = verdict.outcome == ("attributed" if job.culprits else "unattributed")
     if is_exact and named == job.culprits and (verdict.claim == "fault") == job.is_broken:
         return "right"
-    if named >= job.culprits:
+    if verdict.outcome == "ambiguous" and job.culprits - named:
+        return "false list"
+    if named.union(lead.host for lead in verdict.leads) >= job.culprits:
         return "holds the truth"
     return "missed" if job.can_be_told else "leaves it open"

@@ -18,5 +18,6 @@ def test_no_addition_convicts_a_sound_host_or_loses_a_culprit(tmp_path, kind):
             case = name, seed, verdict.summary
             assert verdict.outcome != "attributed" or set(verdict.hosts) <= job.culprits, case
             assert verdict.claim != "fault" or job.is_broken, case
+            assert verdict.outcome != "ambiguous" or job.culprits <= set(verdict.hosts), case
             if plain.culprits <= set(before.hosts):
-                assert job.culprits <= set(verdict.hosts), case
+                assert job.culprits <= {*verdict.hosts, *(x.host for x in verdict.leads)}, case

@@ -5,7 +5,12 @@ import pytest
 from firstfault.analyze.report import analyze
 from tests.analyze.collected import HOSTS, nccl, started, torchrun
 from tests.analyze.outright import KINDS, Job
+from tests.analyze.test_collected import saved
 from tests.analyze.test_innocents import BROKEN, NOBODY, SOUND, judged, logs
+
+
+def leads(verdict):
+    return [lead.host for lead in verdict.leads]
 
 
 def unreachable(*places):
@@ -15,7 +20,8 @@ def unreachable(*places):
 
 def test_a_host_that_has_yet_to_time_out_beside_one_that_its_peers_lost(tmp_path):
     files = logs({0: [], 2: []}, unreachable(2))
-    assert judged(tmp_path, files) == ("ambiguous", (BROKEN, HOSTS[0]))
+    verdict = analyze(saved(tmp_path, files)).verdict
+    assert (verdict.outcome, verdict.hosts, leads(verdict)) == ("attributed", (BROKEN,), [HOSTS[0]])
 
 
 @pytest.mark.parametrize("dead", [[2], [0, 2]])
@@ -36,15 +42,15 @@ def test_silent_hosts_that_their_peers_all_lost_are_still_named(tmp_path, dead):
 def test_a_silent_culprit_in_a_shared_file_or_after_a_restart(tmp_path, kind, seed):
     KINDS[kind](job := Job(seed))
     verdict = analyze(job.write(tmp_path)).verdict
-    assert verdict.outcome == "ambiguous" and job.culprits <= set(verdict.hosts) < set(job.hosts)
+    assert verdict.outcome == "unattributed" and job.culprits <= set(leads(verdict)[:2])
 
 
 @pytest.mark.parametrize("seed", [2, 22, 113, 206, 239])
-def test_a_host_that_did_not_wait_in_the_last_start_is_a_candidate(tmp_path, seed):
+def test_a_host_that_did_not_wait_in_the_last_start_is_a_lead(tmp_path, seed):
     KINDS["a_restart_moves_ranks_and_appends"](job := Job(seed))
     verdict = analyze(job.write(tmp_path)).verdict
-    assert verdict.outcome == "ambiguous" and job.culprits <= set(verdict.hosts)
-    assert set(verdict.hosts) <= job.culprits | {job.one}  # which broke the first start
+    assert verdict.outcome == "unattributed" and job.culprits <= set(leads(verdict))
+    assert set(leads(verdict)) <= job.culprits | {job.one}  # which broke the first start
 
 
 @pytest.mark.parametrize(("own", "other"), [(2, 4), (1, 2), (2, 3), (2, 99)])

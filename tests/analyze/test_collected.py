@@ -32,18 +32,35 @@ def saved(folder, files):
     return folder
 
 
+def shown(verdict):
+    """Its outcome and hosts. If it names nobody, "lead" and its first lead, if it has one."""
+    if verdict.outcome == "unattributed" and verdict.leads:
+        return "lead", (verdict.leads[0].host,)
+    return verdict.outcome, verdict.hosts
+
+
+# One file that just stops may have been cut, and a kernel log with no zone may be hours off.
+UNPROVED = {
+    "the_dead_hosts_file_just_stops": "ambiguous",
+    **dict.fromkeys(("kernel_logs_through_pdsh", "one_syslog_for_all_hosts"), "lead"),
+    **dict.fromkeys(("files_joined_with_tail", "journal_per_host_amd"), "lead"),
+}
+
+
 @pytest.mark.parametrize("name", INCIDENTS)
 def test_the_host_at_fault_is_named_and_no_other(tmp_path, name):
     files, culprit = INCIDENTS[name]()
     verdict = analyze(saved(tmp_path, files)).verdict
-    expected = ("attributed", (culprit,)) if culprit else ("unattributed", ())
-    assert (verdict.outcome, verdict.hosts) == expected, verdict.summary
+    if culprit:
+        assert shown(verdict) == (UNPROVED.get(name, "attributed"), (culprit,)), verdict.summary
+    else:
+        assert (verdict.outcome, verdict.hosts) == ("unattributed", ()), verdict.summary
 
 
-def test_a_worker_that_ray_lost_for_no_known_reason_is_the_only_candidate(tmp_path):
+def test_a_worker_that_ray_lost_for_no_known_reason_is_the_first_lead(tmp_path):
     files, culprit = a_ray_worker_is_killed()
     verdict = analyze(saved(tmp_path, files)).verdict
-    assert (verdict.outcome, verdict.hosts) == ("ambiguous", (culprit,))
+    assert shown(verdict) == ("lead", (culprit,))
 
 
 def run(*arguments):
@@ -124,16 +141,15 @@ def test_an_earlier_run_and_the_schedulers_reason_are_noted(tmp_path):
 
 @pytest.mark.parametrize(
     ("port", "outcome"),
-    [("mlx5_0: Port: 1 Link DOWN", "attributed"), ("eth2: Link down", "ambiguous")],
+    [("mlx5_0: Port: 1 Link DOWN", "attributed"), ("eth2: Link down", "lead")],
 )
 def test_only_a_port_that_nccl_uses_convicts(tmp_path, port, outcome):
     using = nccl(1, 0, "NCCL INFO NET/IB : Using [0]mlx5_0:1/IB [RO]")
     files = {
         "slurm-61.out": [*started(), using, *steps(), *timed_out(*range(8))],
-        "dmesg-dune-8.txt": [f"[Mon May  4 09:00:44 2026] mlx5_core 0000:29:00.1 {port}"],
+        "dmesg-dune-8.txt": [f"2026-05-04T09:00:44+00:00 mlx5_core 0000:29:00.1 {port}"],
     }
-    answer = run(saved(tmp_path, files))
-    assert (answer["outcome"], answer["hosts"]) == (outcome, ["dune-8"])
+    assert shown(analyze(saved(tmp_path, files)).verdict) == (outcome, ("dune-8",))
 
 
 def test_a_site_adds_its_own_label(tmp_path):

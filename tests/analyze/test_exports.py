@@ -7,7 +7,7 @@ import pytest
 
 from firstfault.analyze.report import analyze
 from tests.analyze.collected import HOSTS, xid
-from tests.analyze.test_collected import saved
+from tests.analyze.test_collected import saved, shown
 from tests.analyze.test_innocents import BROKEN, NOBODY, SOUND, judged, logs
 from tests.analyze.wrapped import dies
 
@@ -41,11 +41,11 @@ def test_a_record_has_its_rows_date(tmp_path, export, written, age_days, claim):
     assert (verdict.hosts, verdict.claim) == ((BROKEN,), claim)
 
 
-@pytest.mark.parametrize(("form", "claim"), [("UTC", "fault"), ("no zone", "origin")])
+@pytest.mark.parametrize(("form", "claim"), [("UTC", "fault"), ("no zone", None)])
 def test_a_row_with_no_zone_is_given_none(tmp_path, form, claim):
     files = logs({}) | {"kernel.txt": table([(TIMES[form](STALL), BROKEN, XID)])}
     verdict = analyze(saved(tmp_path, files)).verdict
-    assert (verdict.hosts, verdict.claim) == ((BROKEN,), claim)
+    assert (shown(verdict)[1], verdict.claim) == ((BROKEN,), claim)
 
 
 @pytest.mark.parametrize("form", TIMES)
@@ -56,7 +56,9 @@ def test_a_programs_own_stamps_outweigh_those_of_its_rows(tmp_path, form):
 
     rows = [row(h, x) for h, lines in zip(HOSTS, logs({}).values(), strict=True) for x in lines]
     files = {"job.log": json_rows(rows), f"{BROKEN}/dmesg": [xid()]}
-    assert judged(tmp_path, files) == ("attributed", (BROKEN,))
+    verdict = analyze(saved(tmp_path, files)).verdict
+    assert shown(verdict) == ("lead", (BROKEN,))
+    assert "and not older" in verdict.leads[0].why  # as only a record at the stall has
 
 
 @pytest.mark.parametrize("head", ["Logs begin", "Journal begins"])
@@ -84,8 +86,8 @@ def test_a_journal_with_full_dates_keeps_its_hosts(tmp_path, zone, has_an_xid):
 
 @pytest.mark.parametrize("key", ["content", "text"])
 def test_a_record_in_a_row_of_json_whose_key_is_content(tmp_path, key):
-    row = json.dumps({"level": "error", key: xid()})
-    assert judged(tmp_path, logs({}) | {f"{BROKEN}/dmesg": [row]})[1] == (BROKEN,)
+    row = json.dumps({"level": "error", key: f"{STALL.isoformat()} {XID}"})
+    assert judged(tmp_path, logs({}) | {f"{BROKEN}/out.log": [row]})[1] == (BROKEN,)
 
 
 @pytest.mark.parametrize(

@@ -20,7 +20,7 @@ from tests.analyze.collected import (
     xid,
 )
 from tests.analyze.incidents import Incident
-from tests.analyze.test_collected import saved
+from tests.analyze.test_collected import saved, shown
 from tests.analyze.wrapped import dies, waited
 
 NOBODY = ("unattributed", ())
@@ -40,6 +40,10 @@ def logs(endings, others=waited, stepping=range(4)):
 def judged(folder, files=None):
     verdict = analyze(saved(folder, files or {})).verdict
     return verdict.outcome, verdict.hosts
+
+
+def pointed(folder, files=None):
+    return shown(analyze(saved(folder, files or {})).verdict)
 
 
 def at_hour(hour, lines):
@@ -145,8 +149,8 @@ def test_one_link_fails_every_rank_of_its_nvlink_domain(tmp_path):
     ["DeepEP error: timeout (dispatch CPU)", "exchange timed out", "shmem: peer 4 is unreachable"],
 )
 def test_a_wait_that_fails_in_any_library_is_no_fault(tmp_path, error):
-    files = logs({1: dies(f"RuntimeError: {error}", 1), 2: []})
-    assert judged(tmp_path, files) == ("attributed", (BROKEN,))
+    outcome, hosts = judged(tmp_path, logs({1: dies(f"RuntimeError: {error}", 1), 2: []}))
+    assert (outcome, hosts) == ("ambiguous", (BROKEN,) if "DeepEP" in error else (BROKEN, SOUND))
 
 
 def test_a_monitors_kill_of_a_waiting_rank_is_no_fault(tmp_path):
@@ -281,7 +285,7 @@ def test_a_waiter_is_known_by_its_times_whatever_its_words(tmp_path, other, word
 @pytest.mark.parametrize(("words", "named"), [("Halt: 3 of 4", False), ("KeyError: 'a'", True)])
 def test_the_only_host_that_logs_steps_stands_still_and_raises(tmp_path, words, named):
     files = logs({1: ends_at("09:02:40", 1, *raised(words, 2))}, lost_a_peer, stepping=[1])
-    assert judged(tmp_path, files) == ("attributed" if named else "ambiguous", (SOUND,))
+    assert pointed(tmp_path, files) == ("attributed" if named else "lead", (SOUND,))
 
 
 @pytest.mark.parametrize("by", [0, None])
@@ -324,7 +328,7 @@ def test_the_verdict_quotes_the_end_that_it_cannot_explain(tmp_path):
 def test_no_hosts_clock_changes_the_verdict(tmp_path, hour, stepping, off, ending):
     files, name = logs({2: ending}, stepping=stepping), f"{HOSTS[off]}/train.log"
     files[name] = at_hour(hour, files[name])
-    assert judged(tmp_path, files) == ("attributed", (BROKEN,))
+    assert judged(tmp_path, files) == ("attributed" if ending else "ambiguous", (BROKEN,))
 
 
 @pytest.mark.parametrize("stepping", [range(4), [0]])
@@ -332,8 +336,10 @@ def test_a_record_is_dated_by_its_own_hosts_clock(tmp_path, stepping):
     """The sound host is an hour ahead, so its old record bears the time of the stall."""
     files, name = logs({}, stepping=stepping), f"{SOUND}/train.log"
     files |= {name: at_hour(10, files[name]), f"{SOUND}/dmesg": [xid()]}
-    assert judged(tmp_path, files) == NOBODY
-    assert judged(tmp_path, {f"{SOUND}/dmesg": [xid("10:00:44")]}) == ("attributed", (SOUND,))
+    old = analyze(saved(tmp_path, files)).verdict
+    assert (old.outcome, old.hosts, old.findings[0].rule) == (*NOBODY, "no_root")
+    timely = analyze(saved(tmp_path, {f"{SOUND}/dmesg": [xid("10:00:44")]})).verdict
+    assert (shown(timely), timely.findings[0].rule) == (("lead", (SOUND,)), "unproven_record")
 
 
 @pytest.mark.parametrize("arrange", [one_rank_logs_steps, no_rank_logs_steps])
@@ -359,20 +365,20 @@ def test_no_clock_settles_a_dead_path_on_a_host_that_dates_no_step(
 
 @pytest.mark.parametrize(
     ("error", "outcome"),
-    [("RuntimeError: training failed at step 6", "ambiguous"), ("KeyError: 'ids'", "attributed")],
+    [("RuntimeError: training failed at step 6", "lead"), ("KeyError: 'ids'", "attributed")],
 )
 def test_an_error_that_a_vanished_peer_may_have_caused_convicts_nobody(tmp_path, error, outcome):
     files = {
         f"{host}/train.log": started(HOSTS[:2], [at]) + steps() + dies(error, 0) * (at == 0)
         for at, host in enumerate(HOSTS[:2])
     }
-    assert judged(tmp_path, files)[0] == outcome
+    assert pointed(tmp_path, files)[0] == outcome
 
 
 def test_nor_does_it_if_that_peer_had_logged_nothing_that_is_known(tmp_path):
     own = steps() + dies("RuntimeError: training failed at step 6", 0)
     files = {f"{HOSTS[0]}/train.log": own, f"{HOSTS[1]}/train.log": ["warming up"]}
-    assert judged(tmp_path, files)[0] == "ambiguous"
+    assert pointed(tmp_path, files)[0] == "lead"
 
 
 def test_closed_connections_show_no_order_of_operations(tmp_path):
@@ -512,12 +518,12 @@ def test_another_programs_oom_kill(tmp_path, invoker):
     "said",
     ["mlx5_core 0000:1a:00.1 mlx5_1: Port: 1 Link DOWN", "[Hardware Error]: event severity: fatal"],
 )
-@pytest.mark.parametrize(("uptime_s", "verdict"), [(15, NOBODY), (90_000, ("ambiguous", (SOUND,)))])
+@pytest.mark.parametrize(("uptime_s", "verdict"), [(15, NOBODY), (90_000, ("lead", (SOUND,)))])
 def test_an_undated_record_convicts_no_host_that_waited_like_the_rest(
     tmp_path, said, uptime_s, verdict
 ):
     files = logs({}) | {f"{SOUND}/dmesg": [f"[{uptime_s:12.6f}] {said}"]}
-    assert judged(tmp_path, files) == verdict
+    assert pointed(tmp_path, files) == verdict
 
 
 # ---- files that show nothing
@@ -569,9 +575,10 @@ def test_the_only_host_whose_ranks_are_known_is_not_named_for_waiting(tmp_path):
 def test_a_host_is_silent_only_if_its_errors_were_collected(tmp_path):
     files = {f"{host}.out": started(places=[at]) + steps() for at, host in enumerate(HOSTS)}
     files |= {f"{HOSTS[at]}.err": waited(at) for at in (0, 2, 3)}
-    assert judged(tmp_path, files) == ("ambiguous", (SOUND,))
+    assert "has no log of the kind" in analyze(saved(tmp_path, files)).verdict.leads[0].why
+    assert judged(tmp_path) == ("ambiguous", (SOUND,))
     (tmp_path / f"{SOUND}.err").touch()
-    assert judged(tmp_path) == ("attributed", (SOUND,))
+    assert "stop at the last step" in analyze(tmp_path).verdict.leads[0].why
 
 
 def test_peers_lose_a_host_whose_log_cannot_be_read(tmp_path):
@@ -639,7 +646,7 @@ def claimed(folder, files):
 @pytest.mark.parametrize(
     ("record", "ending", "claim"),
     [
-        (xid(), waited(1), "origin"),
+        (xid(), waited(1), None),
         (xid(), dies("RuntimeError: CUDA error: unspecified launch failure", 1), "fault"),
         (
             f"2026-05-04T09:00:44+00:00 {SOUND} kernel: {xid().partition('] ')[2]}",
@@ -650,7 +657,8 @@ def claimed(folder, files):
 )
 def test_a_date_with_no_zone_shows_no_fault_by_itself(tmp_path, record, ending, claim):
     """If `dmesg -T` was run five hours east of the ranks' zone, the record is five hours old."""
-    assert claimed(tmp_path, logs({1: ending}) | {f"{SOUND}/dmesg": [record]}) == ((SOUND,), claim)
+    verdict = analyze(saved(tmp_path, logs({1: ending}) | {f"{SOUND}/dmesg": [record]})).verdict
+    assert (shown(verdict), verdict.claim) == (("attributed" if claim else "lead", (SOUND,)), claim)
 
 
 def test_a_log_that_stops_at_the_last_step_shows_no_fault(tmp_path):
@@ -658,11 +666,11 @@ def test_a_log_that_stops_at_the_last_step_shows_no_fault(tmp_path):
     assert claimed(tmp_path, logs({1: []})) == ((SOUND,), "origin")
 
 
-@pytest.mark.parametrize(("at", "outcome"), [("09:00:50", "attributed"), ("09:05:40", "ambiguous")])
+@pytest.mark.parametrize(("at", "outcome"), [("09:00:50", "attributed"), ("09:05:40", "lead")])
 def test_a_host_that_dates_no_step_is_timed_by_the_jobs(tmp_path, at, outcome):
-    ending = ends_at(at, 1, *raised("RuntimeError: cannot go on", 2))
+    ending = ends_at(at, 1, *raised("EOFError: Ran out of input", 2))
     files = logs({1: ending}, lost_a_peer, stepping=[0])
-    assert (judged(tmp_path, files)[0], claimed(tmp_path, files)) == (outcome, ((SOUND,), "origin"))
+    assert pointed(tmp_path, files) == (outcome, (SOUND,))
 
 
 def test_a_culprit_that_left_no_trace_is_missed_and_no_other_is_blamed(tmp_path):

@@ -15,11 +15,14 @@ from firstfault.cli.main import main
 from tests.analyze.arrangements import (
     ARRANGEMENTS,
     COLLECTED,
+    after_an_earlier_run,
     kernel_logs_in_another_zone,
     no_rank_logs_steps,
     no_steps_after_an_earlier_run,
+    one_rank_logs_steps,
 )
 from tests.analyze.incidents import FAULT_AT_S, KINDS, TIMEOUT_S, Incident
+from tests.analyze.test_collected import shown
 
 FIELD = Path(__file__).parents[3] / "shared" / "field" / "incidents"
 
@@ -31,6 +34,16 @@ def named(folder):
 
 def truth(incident):
     return incident.outcome, incident.culprits
+
+
+def truth_of_few_steps(incident, folder):
+    """With under two files that stop at one step, a silence is named only after an error."""
+    ranks = (rank for host in incident.culprits for rank in incident.ranks_on(host))
+    erred = (rank for rank in ranks if "retried" in "".join(incident.text[rank]))
+    texts = (incident.path(folder, rank).read_text() for rank in erred)
+    if incident.kinds != ("silent",) or any(" done" not in text for text in texts):
+        return truth(incident)
+    return "ambiguous", incident.culprits
 
 
 def bystander(incident):
@@ -136,7 +149,8 @@ def test_one_file_for_each_host(tmp_path, kind):
         (tmp_path / f"train-{host}.out").write_text("\n".join(merged))
         (folder / "kernel.log").rename(tmp_path / f"{host}.dmesg")
         shutil.rmtree(folder)
-    assert named(tmp_path) == truth(incident)
+    outcome = "ambiguous" if kind == "silent" else incident.outcome  # one file may have been cut
+    assert named(tmp_path) == (outcome, incident.culprits)
 
 
 @pytest.mark.parametrize("arrange", ARRANGEMENTS)
@@ -147,7 +161,11 @@ def test_what_the_job_rode_out_is_not_blamed(tmp_path, arrange, kind):
     for seed in range(4):
         incident = Incident(seed, (kind,))
         arrange(incident, incident.write(tmp_path / str(seed)))
-        assert named(tmp_path / str(seed)) == truth(incident), seed
+        has_few = arrange in (one_rank_logs_steps, after_an_earlier_run)
+        expected = (
+            truth_of_few_steps(incident, tmp_path / str(seed)) if has_few else truth(incident)
+        )
+        assert named(tmp_path / str(seed)) == expected, seed
 
 
 @pytest.mark.parametrize("arrange", [no_rank_logs_steps, no_steps_after_an_earlier_run])
@@ -156,7 +174,9 @@ def test_each_fault_is_found_with_no_step_logged(tmp_path, arrange, kind):
     for seed in range(3):
         incident = Incident(seed, (kind,))
         arrange(incident, incident.write(tmp_path / str(seed)))
-        assert named(tmp_path / str(seed)) == truth(incident), seed
+        assert named(tmp_path / str(seed)) == truth_of_few_steps(incident, tmp_path / str(seed)), (
+            seed
+        )
 
 
 @pytest.mark.parametrize("kind", KINDS)
@@ -173,15 +193,15 @@ def test_a_kernel_log_in_another_zone_convicts_no_bystander(tmp_path, kind):
 
 
 @pytest.mark.parametrize(
-    ("at_s", "steps", "outcome"),
+    ("at_s", "steps", "is_timely"),
     [
-        (FAULT_AT_S, True, "attributed"),
-        (FAULT_AT_S, False, "attributed"),
-        (FAULT_AT_S + 300, True, "ambiguous"),
-        (FAULT_AT_S - 120, False, "ambiguous"),
+        (FAULT_AT_S, True, True),
+        (FAULT_AT_S, False, True),
+        (FAULT_AT_S + 300, True, False),
+        (FAULT_AT_S - 120, False, False),
     ],
 )
-def test_the_only_record_convicts_if_it_is_dated_at_the_stall(tmp_path, at_s, steps, outcome):
+def test_the_only_record_is_a_lead_if_its_date_has_no_zone(tmp_path, at_s, steps, is_timely):
     incident = Incident(0, ())
     host, incident.dmesg = incident.hosts[1], "syslog"
     incident.kernel = {each: [] for each in incident.hosts}
@@ -191,14 +211,16 @@ def test_the_only_record_convicts_if_it_is_dated_at_the_stall(tmp_path, at_s, st
     incident.write(tmp_path)
     if not steps:
         no_rank_logs_steps(incident, tmp_path)
-    assert named(tmp_path) == (outcome, {host})
+    verdict = analyze(tmp_path).verdict
+    assert shown(verdict) == ("lead", (host,))
+    assert ("and not older" in verdict.leads[0].why) == is_timely
 
 
-def test_a_last_exception_that_nothing_confirms_is_only_a_candidate(tmp_path):
+def test_a_last_exception_that_nothing_confirms_is_only_a_lead(tmp_path):
     for rank, last in enumerate(("ready", "OSError: [Errno 5] a read that it retried")):
         (tmp_path / f"h{rank}").mkdir()
         (tmp_path / f"h{rank}/rank{rank}.log").write_text(last)
-    assert named(tmp_path) == ("ambiguous", {"h1"})
+    assert shown(analyze(tmp_path).verdict) == ("lead", ("h1",))
 
 
 def test_two_broken_nics_do_not_convict_the_peer_that_they_share(tmp_path):

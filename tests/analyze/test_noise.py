@@ -15,7 +15,7 @@ from tests.analyze.collected import (
     under,
     xid,
 )
-from tests.analyze.test_collected import saved
+from tests.analyze.test_collected import saved, shown
 from tests.analyze.wrapped import ECC, dies, each_host, job, srun, waited
 
 SOUND, BROKEN = HOSTS[1:3]
@@ -69,7 +69,9 @@ def blamed(folder, files):
 @pytest.mark.parametrize("ending", ENDINGS)
 def test_noise_after_the_last_step(tmp_path, ending, noise):
     before, after, _ = job(2, *ENDINGS[ending], noise=NOISE[noise])
-    assert blamed(tmp_path / "apart", by_host(before, after)) == (BROKEN,)
+    apart = analyze(saved(tmp_path / "apart", by_host(before, after))).verdict
+    # A file of its own that just stops may have been cut.
+    assert shown(apart) == ("ambiguous" if ending == "it vanishes" else "attributed", (BROKEN,))
     assert blamed(tmp_path / "shared", srun(before, after)) == (BROKEN,)
 
 
@@ -85,7 +87,7 @@ def test_a_fatal_pcie_error_counts_by_its_device(tmp_path, driver, hosts):
         "pcieport 0000:40:01.1: AER: Uncorrected (Fatal) error received: 0000:41:00.0",
         f"{driver} 0000:41:00.0: AER: PCIe Bus Error: severity=Uncorrected (Fatal)",
     ]
-    kernel = {f"dmesg/{SOUND}.txt": [BOOT, *under("[Mon May  4 09:00:44 2026] ", said)]}
+    kernel = {f"dmesg/{SOUND}.txt": [BOOT, *under("2026-05-04T09:00:44+00:00 ", said)]}
     assert blamed(tmp_path, by_host(*job(None, [])[:2]) | kernel) == hosts
 
 
@@ -171,8 +173,8 @@ def test_only_the_launcher_tells_of_the_end(tmp_path, launcher):
             for n, x in enumerate(begun)
         ]
     verdict = analyze(saved(tmp_path, {"job.out": begun + steps() + LAUNCHERS[launcher]})).verdict
-    outcome = "ambiguous" if launcher == "Ray" else "attributed"  # Ray does not say of what it died
-    assert (verdict.outcome, verdict.hosts) == (outcome, (BROKEN,))
+    outcome = "lead" if launcher == "Ray" else "attributed"  # Ray does not say of what it died
+    assert shown(verdict) == (outcome, (BROKEN,))
 
 
 @pytest.mark.parametrize("between", ",;\t")

@@ -6,6 +6,7 @@ import pytest
 
 from firstfault.analyze.report import analyze
 from tests.analyze.outright import KINDS, LAST_STEP, LAYOUTS, Job, score
+from tests.analyze.test_collected import shown
 
 EXACT, HONEST = {"right"}, {"right", "holds the truth", "leaves it open"}
 # The files do not always single out a host. Any other kind must be exactly right.
@@ -43,15 +44,12 @@ def test_the_answer_holds_the_truth_and_claims_no_more(tmp_path, kind):
 
 
 @pytest.mark.parametrize(
-    "kind",
-    [
-        "ras_shows_a_rank_behind",
-        "a_rerun_gives_the_same_result",
-    ],
+    ("kind", "outcome"),
+    [("ras_shows_a_rank_behind", "ambiguous"), ("a_rerun_gives_the_same_result", "lead")],
 )
-def test_the_only_lead_is_the_host_that_was_spoken_of(tmp_path, kind):
+def test_the_only_lead_is_the_host_that_was_spoken_of(tmp_path, kind, outcome):
     job, verdict = verdict_of(kind, 2, tmp_path)
-    assert (verdict.outcome, verdict.hosts) == ("ambiguous", (job.one,))
+    assert (shown(verdict), len(verdict.leads)) == ((outcome, (job.one,)), 1)
 
 
 def test_a_version_that_most_hosts_do_not_have_is_named(tmp_path):
@@ -67,7 +65,7 @@ def test_a_record_that_never_convicts_is_a_lead_and_a_note(tmp_path):
         job.kernel(host, "NVRM: Xid (PCI:0000:1b:00): 201, new" if host == job.one else "perf: a")
     job.time_out(job.hosts)
     report = analyze(job.write(tmp_path))
-    assert (report.verdict.outcome, report.verdict.hosts) == ("ambiguous", (job.one,))
+    assert shown(report.verdict) == ("lead", (job.one,))
     assert any("201, new" in note for note in report.notes)
 
 

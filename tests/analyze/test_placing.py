@@ -12,8 +12,8 @@ from tests.analyze.arrangements import one_pod_after_another
 from tests.analyze.collected import HOSTS, nccl, raised, reset, started, steps, torchrun, under, xid
 from tests.analyze.incidents import Incident
 from tests.analyze.outright import KINDS, Job
-from tests.analyze.test_collected import saved
-from tests.analyze.test_innocents import BROKEN, NOBODY, SOUND, judged, logs, lost_a_peer
+from tests.analyze.test_collected import saved, shown
+from tests.analyze.test_innocents import BROKEN, NOBODY, SOUND, judged, logs, lost_a_peer, pointed
 from tests.analyze.wrapped import ECC, dies, waited
 
 CULPRIT = ("attributed", (BROKEN,))
@@ -35,13 +35,13 @@ def test_only_a_pod_of_the_same_job_takes_the_ranks_that_left_no_log(tmp_path, r
 
 def test_an_eviction_is_past_if_its_pod_went_on_to_time_out(tmp_path):
     files = logs({2: []}) | {"warnings.txt": [f"49m  Warning  Evicted  pod/{SOUND}  Low"]}
-    assert judged(tmp_path, files) == CULPRIT
+    assert judged(tmp_path, files) == ("ambiguous", (BROKEN,))
 
 
 def test_a_machine_that_is_not_known_to_have_run_a_rank_is_only_a_lead(tmp_path):
     kernels = {"dmesg/bigmem-3.txt": [xid()], "dmesg/bigmem-7.txt": ["perf: a"]}
     assert judged(tmp_path / "a", logs({2: dies("KeyError: 1")}) | kernels) == CULPRIT
-    assert judged(tmp_path / "b", logs({}) | kernels) == ("ambiguous", ("bigmem-3",))
+    assert pointed(tmp_path / "b", logs({}) | kernels) == ("lead", ("bigmem-3",))
 
 
 @pytest.mark.parametrize(("last_step", "rank"), [(500, 0), (900, 2)])
@@ -126,10 +126,9 @@ def test_steps_that_only_lie_after_a_failure_make_no_earlier_start_of_it(tmp_pat
 # ---- accusers
 
 
-def test_the_silent_host_that_a_killed_rank_waited_for_is_a_candidate(tmp_path):
+def test_the_silent_host_that_a_killed_rank_waited_for_is_the_first_lead(tmp_path):
     KINDS["a_monitor_kills_a_waiter"](job := Job(0))
-    outcome, hosts = judged(job.write(tmp_path))
-    assert (outcome, set(hosts)) == ("ambiguous", {job.one, job.other})
+    assert pointed(job.write(tmp_path)) == ("lead", (job.one,))
 
 
 def test_a_waiter_that_gave_up_is_not_convicted_by_the_paths_that_then_fail(tmp_path):
@@ -138,7 +137,7 @@ def test_a_waiter_that_gave_up_is_not_convicted_by_the_paths_that_then_fail(tmp_
         return [nccl(place, 0, said), *torchrun(place, 0, 1, at="09:00:55")]
 
     files = logs({1: dies("RuntimeError: the step took too long", 1)}, lose_it)
-    assert judged(tmp_path, files) == ("ambiguous", (SOUND,))
+    assert pointed(tmp_path, files) == ("lead", (SOUND,))
 
 
 def test_a_fault_on_a_peers_memory_convicts_nobody_beside_a_kill_that_is_reported_late(tmp_path):
@@ -159,10 +158,10 @@ def test_ras_names_no_address_that_hosts_share(tmp_path):
     assert judged(tmp_path, files) == NOBODY
 
 
-def test_a_host_whose_call_failed_for_no_known_cause_is_a_candidate_and_not_cleared(tmp_path):
+def test_a_host_whose_call_failed_for_no_known_cause_is_a_lead_and_not_cleared(tmp_path):
     error = "torch.distributed.DistBackendError: NCCL error in: Utils.cpp:94, unhandled"
     verdict = analyze(saved(tmp_path, {"job.out": started() + dies(error)})).verdict
-    assert (verdict.hosts, verdict.cleared) == ((BROKEN,), ())
+    assert (shown(verdict), verdict.cleared) == (("lead", (BROKEN,)), ())
 
 
 def test_no_host_that_raised_is_said_not_to_be_to_blame(tmp_path):

@@ -40,7 +40,7 @@ def test_a_rank_is_on_the_host_that_had_it_in_the_last_start(tmp_path, fault, is
         + last_start(host, place, own if host == "gpu-12" else None)
         for place, host in enumerate(now)
     }
-    assert judged(tmp_path, files) == ("attributed", ("gpu-12",))
+    assert judged(tmp_path, files) == ("attributed" if own else "ambiguous", ("gpu-12",))
 
 
 @pytest.mark.parametrize("lost_said", [[], [f"[rank4]: {each}" for each in steps()]])
@@ -58,14 +58,17 @@ def test_a_host_that_a_standby_replaced_has_no_rank(tmp_path, standby, lost_said
     assert judged(tmp_path, files) == ("attributed", (standby,))
 
 
-@pytest.mark.parametrize("lost_said", [["warming up"], steps(600)])
-def test_a_host_that_the_job_went_on_without_is_not_blamed_again(tmp_path, lost_said):
+@pytest.mark.parametrize(
+    ("lost_said", "others"), [(["warming up"], ()), (steps(), ()), (steps(600), ("gpu-14",))]
+)
+def test_a_host_that_the_job_went_on_without_is_not_blamed_again(tmp_path, lost_said, others):
     files = {
         f"{host}/train.log": first_start(host, at, False)
         + last_start(host, at, [] if at == 2 else None)
         for at, host in enumerate(["gpu-11", "gpu-12", "gpu-13"])
     }
-    assert judged(tmp_path, files | {"gpu-14/train.log": lost_said}) == ("attributed", ("gpu-13",))
+    files["gpu-14/train.log"] = lost_said  # if that has the last step, it is unaccounted for too
+    assert judged(tmp_path, files) == ("ambiguous", ("gpu-13", *others))
 
 
 @pytest.mark.parametrize("has_resumed", [True, False])

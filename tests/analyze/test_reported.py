@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from firstfault.analyze.report import NoEvidence, analyze
+from tests.analyze.test_collected import shown
 
 FOLDERS = sorted((Path(__file__).parents[1] / "bugs" / "reports").glob("*/*/expect.json"))
 
@@ -21,5 +22,6 @@ def test_the_answer_is_an_accepted_one(key):
         assert expected["or_skipped"] in why
         return
     accepted = [(each["outcome"], set(each["hosts"])) for each in expected["acceptable"]]
-    assert (verdict.outcome, set(verdict.hosts)) in accepted
+    is_led = shown(verdict) == ("lead", (expected.get("or_first_lead"),))
+    assert is_led or (verdict.outcome, set(verdict.hosts)) in accepted
     assert {each.host for each in verdict.cleared}.isdisjoint(expected.get("never_clear", ()))

@@ -6,7 +6,7 @@ from firstfault.analyze.report import analyze
 from tests.analyze.additions import ECC, an_earlier_launch, an_earlier_preemption, with_addition
 from tests.analyze.collected import HOSTS, raised, reset, steps, timed_out, torchrun
 from tests.analyze.outright import LAYOUTS, score
-from tests.analyze.test_collected import saved
+from tests.analyze.test_collected import saved, shown
 from tests.analyze.test_innocents import BROKEN, at_hour, judged
 from tests.analyze.wrapped import dies, waited
 
@@ -105,7 +105,7 @@ def test_an_arrays_tasks_that_ran_side_by_side_are_runs_of_their_own(tmp_path):
     assert analyze(saved(tmp_path, files)).verdict.ranks == (1,)
 
 
-def test_a_host_that_raised_is_a_candidate_though_no_line_settles_its_ranks(tmp_path):
+def test_a_host_that_raised_is_the_first_lead_though_no_line_settles_its_ranks(tmp_path):
     job = with_addition("a_restart_moves_ranks_and_appends", an_earlier_launch, 6)
     verdict = analyze(job.write(tmp_path)).verdict
-    assert verdict.outcome == "ambiguous" and job.culprits <= set(verdict.hosts) < set(job.hosts)
+    assert shown(verdict) == ("lead", tuple(job.culprits))

@@ -4,7 +4,7 @@ import pytest
 
 from firstfault.analyze.report import analyze
 from tests.analyze.collected import HOSTS
-from tests.analyze.test_collected import saved
+from tests.analyze.test_collected import saved, shown
 from tests.analyze.wrapped import COLLECTORS, KERNELS, NAMES_HOSTS, STORIES, terse
 
 
@@ -12,12 +12,19 @@ def expected(place):
     return ("unattributed", ()) if place is None else ("attributed", (HOSTS[place],))
 
 
+# These keep each host's output in a file of its own, which may have been cut if it just stops.
+APART = ("cri", "submitit", "beside_other_output", "docker_json", "slurm_by_host")
+
+
 @pytest.mark.parametrize("collector", COLLECTORS)
 def test_every_story_names_its_host(tmp_path, collector):
     for name, story in STORIES.items():
         *parts, place = story()
         verdict = analyze(saved(tmp_path / name, COLLECTORS[collector](*parts))).verdict
-        assert (verdict.outcome, verdict.hosts) == expected(place), name
+        outcome, hosts = expected(place)
+        is_silent = place is not None and not parts[1][place]
+        outcome = "ambiguous" if is_silent and collector in APART else outcome
+        assert (verdict.outcome, verdict.hosts) == (outcome, hosts), name
 
 
 @pytest.mark.parametrize("collector", NAMES_HOSTS)
@@ -33,4 +40,8 @@ def test_kernel_logs_may_come_through_it_too(tmp_path, collector):
     for name, (output, *parts, place) in KERNELS.items():
         kernels = {f"dmesg/{path}": lines for path, lines in collector(*parts).items()}
         verdict = analyze(saved(tmp_path / name, output | kernels)).verdict
-        assert (verdict.outcome, verdict.hosts) == expected(place), name
+        if name in ("a_gpu_falls_off", "an_old_xid_elsewhere"):  # their dates name no zone
+            assert shown(verdict) == ("lead", (HOSTS[place],))
+            assert "and not older" in verdict.leads[0].why
+        else:
+            assert (verdict.outcome, verdict.hosts) == expected(place), name

@@ -62,11 +62,15 @@ def program(shape: Shape, stage: int) -> list[Call]:
 
 @dataclass
 class Run:
-    """`hung` ranks never enqueue that call. `dead` GPUs serve it, but never mark it complete."""
+    """`hung` ranks never enqueue that call. `dead` GPUs serve it, but never mark it complete.
+
+    `undelivered` ones mark that send complete, and die before it has left.
+    """
 
     shape: Shape
     hung: dict[int, int] = field(default_factory=dict)
     dead: dict[int, int] = field(default_factory=dict)
+    undelivered: dict[int, int] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
         ranks = range(self.shape.ranks)
@@ -84,7 +88,10 @@ class Run:
                 members = self._members(rank)
                 waiting.setdefault(members, []).append(rank)
                 if len(waiting[members]) == len(members):
-                    ready += [each for each in waiting.pop(members) if self._complete(each)]
+                    met = waiting.pop(members)
+                    lost = [each for each in met if self.done[each] == self.undelivered.get(each)]
+                    self.culprits.update(lost)
+                    ready += [each for each in lost or met if self._complete(each)]
 
     def _members(self, rank: int) -> range | frozenset[int]:
         axis, _, peer = self.programs[rank][self.done[rank]]

@@ -181,10 +181,13 @@ def _only_what_is_known(verdict: Verdict, job_ranks: int) -> Verdict:
             whole, outcome=outcome, hosts=named, ranks=ranks, summary=summary, claim=claim
         )
 
+    leads = (replace(each, host=text(each.host)) for each in verdict.leads)
     return replace(
         known(verdict),
+        leads=tuple({x.host: x for x in leads}.values()),
         findings=tuple(
-            replace(known(f), chain=tuple(map(link, f.chain))) for f in verdict.findings
+            replace(known(f), chain=tuple(map(link, f.chain)), leads=hosts(f.leads))
+            for f in verdict.findings
         ),
         cleared=tuple(
             replace(each, host=text(each.host), because=text(each.because))

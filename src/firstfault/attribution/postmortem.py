@@ -35,9 +35,10 @@ from firstfault.job import channels
 _ONE_SIDED = frozenset(("broadcast", "reduce", "gather", "scatter", "coalesced", "operation"))
 _UNNAMED_WAITS = frozenset(("operation", "shutdown"))  # in whatever it may have been
 _ROLL_CALLS = ("peer_lost", "stall_warning")
+_GAPS = ("missing", "stops", "unread", "unexplained")
 _COLLECT = "Collect the missing logs, or Flight Recorder dumps."
 _FIND_CAUSE = "Read its last lines. If it had waited, dumps would show for whom."
-_CHECK_PATHS = "Check the paths between them, and compare their code."
+_CHECK_PATHS = "Check their GPUs and the paths between them, and compare their code."
 _CHECK_SHARED = "Nothing singles out a host. Check the job's code, configuration, data and storage."
 ALIKE, UNALIKE = "alike", "unalike"  # the signatures of errors that came together on several hosts
 
@@ -309,13 +310,13 @@ def cycles(case: Case) -> Results:
     names = {node.op.name for node in case.graph.cycles}
     if _UNNAMED_WAITS.isdisjoint(names):
         yield from disagreements.cycles(case, TRAINING)
-    if "transfer" in names:  # whose other end is known, at least
-        case.drafts[:] = [
-            replace(x, summary=f"{name_hosts(x.hosts)} waited on each other", check=_CHECK_PATHS)
-            if x.outcome == "ambiguous"
-            else x
-            for x in case.drafts
-        ]
+    # A transfer that one end has finished and the other has not looks just like a wrong order.
+    if "transfer" in names or names <= {"send", "recv"}:
+        for at, draft in enumerate(case.drafts):
+            who = name_hosts(draft.hosts) if "transfer" in names else name_ranks(draft.ranks)
+            if draft.outcome == "ambiguous":
+                summary = f"{who} waited on each other"
+                case.drafts[at] = replace(draft, summary=summary, check=_CHECK_PATHS)
 
 
 def no_root(case: Case) -> Results:
@@ -346,7 +347,7 @@ def _leads(case: Case) -> dict[str, Link]:
 
 def _gaps(case: Case) -> dict[int, Event]:
     """By rank: why the files would not hold its last words."""
-    return {e.rank: e for e in case.facts.events if e.kind in ("missing", "unread", "unexplained")}
+    return {e.rank: e for e in case.facts.events if e.kind in _GAPS}
 
 
 def _unread(ranks: list[int], gap: Event) -> Draft:

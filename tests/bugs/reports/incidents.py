@@ -6,6 +6,7 @@ With --control, its twin in controls/ is run, which leaves the trigger out.
 Beside `acceptable` and `never_blame`, an expect.json may have:
 
     never_clear   hosts that must not be listed under "Not to blame"
+    or_first_lead a host: an answer that names nobody is right too, if that is its first lead
     or_skipped    words: any answer that names nobody is right too, if a file is skipped with them
 """
 
@@ -37,6 +38,8 @@ def wrong_with(folder):
     outcome, hosts = got["outcome"], sorted(got["hosts"])
     said = f"{outcome} {hosts}: {got['summary']}"
     if words and not hosts and words in json.dumps([got["skipped"], got["notes"]]):
+        return "", said
+    if not hosts and [x["host"] for x in got["leads"][:1]] == [expect.get("or_first_lead")]:
         return "", said
     if outcome == "attributed" and (blamed := set(hosts) & set(expect["never_blame"])):
         return f"blames {', '.join(sorted(blamed))}", said

@@ -1,6 +1,6 @@
 """collected.py NAME... [--control]: builds a folder of logs, and checks what `firstfault analyze` says of it.
 
-All start from base-logs/, in which lm-worker-2's log stops at 14:03 and the rest time out at 14:13.
+All start from LOGS, in which lm-worker-2's log stops at 14:03 and the rest time out at 14:13.
 """
 
 import json
@@ -16,7 +16,8 @@ ECC = (
     '[rank6]: Traceback (most recent call last):\n[rank6]:   File "/srv/job/train.py", line 212, in main\n'
     "[rank6]:     loss = model(batch)\n[rank6]: RuntimeError: CUDA error: uncorrectable ECC error encountered\n"
 )
-BASE = {p.stem: p.read_text() for p in sorted((Path(__file__).parent / "base-logs").iterdir())}
+LOGS = Path(__file__).parents[1] / "reports/controls/eviction-before-the-job-began/logs"
+BASE = {p.stem: p.read_text() for p in sorted(LOGS.iterdir())}
 
 
 def logs(**changed):

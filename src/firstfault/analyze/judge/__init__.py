@@ -7,4 +7,5 @@ outright                what a launcher, a roll call, NCCL's RAS or a rerun says
 gaps                    whose silence shows nothing
 evidence                the bundle, for firstfault.attribution
 doubts, accusers        whether a sound host could have left the same files
+leads                   whether a list of candidates is complete, and the leads in order
 """

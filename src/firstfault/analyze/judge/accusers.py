@@ -7,7 +7,7 @@ when it stopped, and no word to the contrary from the accused.
 import re
 from collections.abc import Collection
 
-from firstfault.analyze.judge.faults import may_be_a_wait
+from firstfault.analyze.judge.lateness import may_be_a_wait
 from firstfault.analyze.place.lines import TIMED_OUT, Line
 from firstfault.analyze.place.stories import Stories, bare
 
@@ -20,7 +20,7 @@ class Accusers:
         told = stories.all.values()
         self._failures = [x for story in told for x in story.lines if "peer" in x.fields]
         self._connects = [x for x in self._failures if _OF_A_NEW_CONNECTION.search(x.note.text)]
-        self._has_trained = any(story.steps for story in told)
+        self._has_trained = stories.has_stepped
 
     def shared_address(self) -> Line | None:
         """A failure to connect to an address that several hosts have, in a job that never ran."""

@@ -1,7 +1,7 @@
 """Assembles the final bundle: one snapshot for each host, its faults, and its first symptoms."""
 
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import count, takewhile
 
@@ -30,8 +30,13 @@ _UNDATED_NS = 2 * stamps.YEAR_S * 10**9  # later than any stamp, so never the ea
 class Evidence:
     bundle: Bundle
     stories: Stories
-    faults: dict[str, Record]  # by the id of its event
+    faults: dict[str, Record]  # proof, by the id of its event
+    leads: list[Record]  # may be the cause, though nothing shows it
+    are_leads_stated: bool  # by a program that watches the whole job, so no other host is one
     noted: list[Record]  # may be of this failure, but cannot convict
+    gaps: dict[int, Gap]  # by rank
+    dumped: Collection[int]  # ranks
+    waiting: set[str]  # hosts whose dumps show a wait
 
 
 def assemble(
@@ -41,25 +46,32 @@ def assemble(
     layout, stories = identities.layout, Stories(collected.logs, identities)
     positions: dict[int, Position] = {}
     silent: list[str] = []
+    waiting: set[str] = set()
     cancelled, unseen = False, gaps.find(collected, stories, identities.names)
     if collected.logs:
         endings = Endings(stories)
         positions, silent = endings.positions(), endings.silent_hosts(collected.dumps)
         cancelled = endings.cancelled
-        silent = [host for host in silent if unseen.keys().isdisjoint(layout.ranks_on(host))]
+        lacking = {layout.host(rank) for rank, gap in unseen.items() if gap.kind != "stops"}
+        silent = [host for host in silent if host not in lacking]
     for rank, dumped in dump_positions.positions(collected.dumps, layout.ranks).items():
         logged = positions.get(rank)
         # A dump that has lost its entries shows less than a log that names the operation.
         knows = dumped.pending or collected.dumps[rank].pending
         if logged is None or (logged.state != "crashed" and (knows or not logged.pending)):
             positions[rank] = dumped
+        if dumped.pending:
+            waiting.add(layout.host(rank))
     links = faults.link_errors(stories)
     weighed, unplaced = records.placed(stories, records.weigh(stories, collected.logs), rows)
     found, leads = faults.select(stories, weighed, positions, silent, links)
-    if not found and (said := outright.said(stories, suspects)):
+    if said := None if found else outright.said(stories, suspects):
         found, leads = said
-    if not (found or stories.ran_out):
+    if not (found or said or stories.ran_out):
         leads = [*leads, *unplaced]
+    # Such a silence may bear out a record, and is no proof by itself.
+    silent = [host for host in silent if unseen.keys().isdisjoint(layout.ranks_on(host))]
+    is_stated = bool(said) or any(record.line.kind == "version_mismatch" for record in leads)
     job = layout.job(record.host for record in found)
     events = _Events(job, positions)
     cited = {events.fault(record): record for record in found}
@@ -84,7 +96,10 @@ def assemble(
         final=True,
     )
     noted = [r for r in weighed if faults.is_only_noted(r) or r.grade == "shifted"]
-    return Evidence(bundle, stories, cited, noted + unplaced)
+    noted += unplaced + records.quoted(stories)
+    return Evidence(
+        bundle, stories, cited, leads, is_stated, noted, unseen, collected.dumps, waiting
+    )
 
 
 def _is_before_a_time_out(line: Line) -> bool:

@@ -1,8 +1,8 @@
 """Which records and errors go to the rules as first-hand faults.
 
-Firm ones always do. Any other does only where other evidence points at the same host, or where
-there is nothing else to go on, so it can settle a doubt but never adds a bystander. One that may
-be the cause, though nothing shows it, goes as a lead, which can only make a verdict ambiguous.
+Firm ones are proof. Any other is only where other evidence points at the same host, so it can
+settle a doubt but never adds a bystander. One that may be the cause, though nothing shows it, goes
+as a lead, which never names its host.
 """
 
 import re
@@ -12,12 +12,12 @@ from dataclasses import replace
 
 from msgspec import structs
 
-from firstfault.analyze.judge import lateness, outright, rivals
+from firstfault.analyze.judge import outright, rivals
+from firstfault.analyze.judge.lateness import may_be_a_wait
 from firstfault.analyze.judge.records import Grade, Record
 from firstfault.analyze.place.layout import UNNAMED
 from firstfault.analyze.place.lines import BLOCKED, TIMED_OUT, Line
 from firstfault.analyze.place.stories import Stories, Story, bare
-from firstfault.analyze.read import giving_up
 from firstfault.analyze.read.who import Who
 from firstfault.attribution.reach import WITNESSES_NEEDED
 from firstfault.evidence.logs import stamps
@@ -92,14 +92,16 @@ def select(
     # Those that their own hosts bear out come first, since they leave the others less to explain.
     signs.suspects.update([r.host for r in weighed if r.grade == "timely" and signs.shows(r)])
     faults = [_marked(record, signs) for record in weighed if signs.bear_out(record)]
+    undated = [record for record in faults if record.may_be_old]
+    faults = [record for record in faults if not record.may_be_old]
     faults += _alike_in_teardown(stories, faults) + _alike_last_words(stories, faults, weighed)
     faults = rivals.settle(stories, faults, silent)
     if rivals.may_follow_a_quiet_host(stories, faults):
         return [], faults
     if killed := rivals.killed_beside(stories, faults, weighed):
         return [], [*faults, *killed]
-    if faults or signs.suspects:
-        return faults, []
+    if faults or undated or signs.suspects:
+        return faults, undated
     exits = [record for record in _lone_exit(stories) if signs.is_on_every_path(record.host)]
     unproven = (r for r in records if r.line.kind in UNPROVEN and signs.leave_room_for(r))
     return [], [*filter(signs.leave_open, weighed), *unproven, *exits]
@@ -199,7 +201,7 @@ def _alike_last_words(
         record
         for record in weighed
         if record.host not in hosts and record.signature in seen
-        if not any(story.blocked for story in stories.on_host[record.host])
+        if not stories.has_waited(record.host)
     ]
 
 
@@ -207,7 +209,7 @@ def _odd_networks(stories: Stories) -> list[Record]:
     """Ranks cannot connect unless they chose the same network. Sockets are NCCL's last resort."""
     chosen = {host: x["network"] for host, x in stories.setup.items() if "network" in x}
     odd = {host: line for host, line in chosen.items() if line.text("network") == "Socket"}
-    if 2 * len(odd) > len(chosen) or any(story.steps for story in stories.all.values()):
+    if 2 * len(odd) > len(chosen) or stories.has_stepped:
         return []
     return [
         Record(host, structs.replace(line, role="software", kind="odd_network"), "firm")
@@ -242,10 +244,10 @@ def _lone_exit(stories: Stories) -> list[Record]:
 
 def _has_a_rival(stories: Stories, host: str) -> bool:
     """Whether another host was not seen to wait, and no scheduler ended it for this failure."""
-    if any(line.kind == "cancelled" for lines in stories.launcher.values() for line in lines):
+    if stories.was_cancelled:
         return False
     others = stories.job_logs.keys() - {host}
-    unseen = [x for x in others if not any(story.blocked for story in stories.on_host[x])]
+    unseen = [x for x in others if not stories.has_waited(x)]
     files = {log.path for logs in stories.job_logs.values() for log in logs}
     if len(files) == 1 and len(unseen) == len(others):
         return False  # a driver's log, which ends with the first failure
@@ -280,15 +282,6 @@ def _without_shifted(weighed: list[Record], signs: "_Signs") -> list[Record]:
         for record in weighed
         if record.grade != "shifted"
     ]
-
-
-def may_be_a_wait(stories: Stories, error: Line) -> bool:
-    """On a peer, in the script's own code or in a library that no pattern knows."""
-    if error.kind not in ("exception", "killed"):
-        return False
-    said = error.text("exception"), error.text("message"), stories.layout.ranks_on(error.who.host)
-    is_told = giving_up.is_in_error(*said) or stories.follows_a_wait(error)
-    return is_told or lateness.may_have_waited(stories, error)
 
 
 def _may_be_noise(stories: Stories, host: str, error: Line) -> bool:

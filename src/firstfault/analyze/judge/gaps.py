@@ -2,8 +2,9 @@
 
 A rank is silent only in a file that was read to its end, and is of the kind in which other ranks
 tell of their waits. A file that is *missing* is still a lead, since nothing can be collected from a
-dead host. One that is there and is *unread* is not even that. Nor is a rank silent if its host's
-end is *unexplained*: it ended by itself, perhaps after a wait, and showed no fault.
+dead host. So is one that just *stops*, if nothing else bears that out. One that is there and is
+*unread* is not even that. Nor is a rank silent if its host's end is *unexplained*: it ended by
+itself, perhaps after a wait, and showed no fault.
 """
 
 import re
@@ -12,6 +13,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Literal
 
+from firstfault.analyze.place.log_positions import quiet_hosts
 from firstfault.analyze.place.names import Names
 from firstfault.analyze.place.stories import Stories, Story
 from firstfault.analyze.read import paths
@@ -23,7 +25,7 @@ _DIGITS = re.compile(r"\d+")
 
 @dataclass(frozen=True)
 class Gap:
-    kind: Literal["missing", "unread", "unexplained"]
+    kind: Literal["missing", "stops", "unread", "unexplained"]
     text: str
 
 
@@ -43,7 +45,20 @@ def find(collected: Collected, stories: Stories, names: Names) -> dict[int, Gap]
             undumped = (r for r in stories.layout.ranks_on(host) if r not in collected.dumps)
             for rank in undumped:
                 found.setdefault(rank, gap)
+    for host in quiet_hosts(stories, collected.dumps):
+        if not (collected.dumps or _is_silence_borne_out(stories, host)):
+            gap = Gap("stops", f"the log of {host} stops at the last step, and may have been cut")
+            found = dict.fromkeys(stories.layout.ranks_on(host), gap) | found
     return found
+
+
+def _is_silence_borne_out(stories: Stories, host: str) -> bool:
+    """A peer names the host, or several of its files, each of one rank, stop at the same step."""
+    told = (line for story in stories.all.values() for line in story.lines)
+    if any(stories.peer(line) == host for line in (*told, *stories.statements)):
+        return True
+    stepping = {path for story in stories.on_host[host] for path in story.steps}
+    return len({log.who for log in stories.job_logs[host] if log.path in stepping}) > 1
 
 
 def _tells_its_end(story: Story) -> bool:

@@ -12,6 +12,7 @@ from itertools import product
 from msgspec.structs import replace
 
 from firstfault.analyze.judge.records import Record
+from firstfault.analyze.place.layout import UNNAMED
 from firstfault.analyze.place.lines import TIMED_OUT, Line, missing_ranks
 from firstfault.analyze.place.stories import Stories, bare
 from firstfault.analyze.read.logfile import RIDDEN_OUT_STEPS, Log
@@ -41,10 +42,20 @@ def rerun_suspects(logs: Iterable[Log]) -> list[Line]:
 def odd_versions(stories: Stories, faults: Sequence[Record]) -> list[Record]:
     """Every rank reports a mismatch of NCCL's versions. Only a minority's own version is odd."""
     told = {r.host: r for r in faults if r.line.kind == "version_mismatch"}
-    versions = Counter(record.line.text("version") for record in told.values())
-    usual = [each for each, hosts in versions.items() if 2 * hosts > len(stories.hosts)]
-    odd = (r for r in told.values() if usual and r.line.text("version") not in usual)
-    return [_record(record.host, record.line, record.rank) for record in odd]
+    banners = {host: x["release"] for host, x in stories.setup.items() if told and "release" in x}
+    lines = banners | {host: record.line for host, record in told.items()}
+    versions = {host: _version(line) for host, line in lines.items()}
+    usual = [x for x, hosts in Counter(versions.values()).items() if 2 * hosts > len(stories.hosts)]
+    return [
+        _record(host, replace(line, kind="version_mismatch"), line.who.rank)
+        for host, line in lines.items()
+        if usual and versions[host] not in usual
+    ]
+
+
+def _version(line: Line) -> str:
+    """NCCL announces 2.27.3, and reports it as 22703."""
+    return line.text("version") or "{}{:0>2}{:0>2}".format(*line.text("release").split("."))
 
 
 def mismatched(stories: Stories, faults: Sequence[Record]) -> list[Record]:
@@ -65,7 +76,6 @@ def _ends_of_a_mismatch(stories: Stories, record: Record) -> list[str]:
 
 def _launches(stories: Stories) -> Said | None:
     """A host that went on to run was launched after all, and one that timed out was not evicted."""
-    stepped = any(story.steps for story in stories.all.values())
     records: list[Record] = []
     leads: list[Record] = []
     for line in _of_kind(stories, "launch_failed", "ssh_failed", "evicted"):
@@ -76,7 +86,7 @@ def _launches(stories: Stories) -> Said | None:
         if line.kind == "evicted":
             is_past = any(story.first(TIMED_OUT) for story in here)
         else:
-            is_past = stepped or any(s.joined or s.steps or s.blocked for s in here)
+            is_past = stories.has_stepped or any(s.joined or s.steps or s.blocked for s in here)
         is_unsure = "untried" in line.fields or stories.layout.may_leave_out(host)
         if not is_past:
             (leads if is_unsure else records).append(_record(host, line))
@@ -96,10 +106,14 @@ def _stopped_alone(stories: Stories) -> Said | None:
 
 
 def _sizes(stories: Stories) -> Said | None:
-    """Both ends are leads, if the receiver names the sender."""
+    """Both ends are leads, though the receiver may not name the sender."""
     lines = [x for story in stories.all.values() for x in story.lines if x.kind == "size_mismatch"]
-    ends = {host: line for line in lines for host in (stories.peer(line), line.who.host)}
-    return ([], [_record(host, line) for host, line in ends.items() if host]) if lines else None
+    ends = {
+        host or f"{UNNAMED}a sender": line
+        for line in lines
+        for host in (stories.peer(line), line.who.host)
+    }
+    return ([], [_record(host, line) for host, line in ends.items()]) if lines else None
 
 
 def _roll_calls(stories: Stories) -> Said | None:
@@ -164,8 +178,7 @@ def _reruns(stories: Stories, suspects: Sequence[Line]) -> Said | None:
     found = {host: x for x in lines for host in _hosts_of_its_replica(stories, x)}
     found |= {line.who.host: line for line in lines}
     records = [_record(h, x, x.who.rank if h == x.who.host else None) for h, x in found.items()]
-    timed_out = any(story.first(TIMED_OUT) for story in stories.all.values())
-    if changed and len(records) == 1 and not (timed_out or _has_stages(stories)):
+    if changed and len(records) == 1 and not (stories.has_timed_out or _has_stages(stories)):
         return records, []
     return [], records if len(records) == 1 or len(records) < len(stories.hosts) else []
 
@@ -186,7 +199,7 @@ def _hosts_of_its_replica(stories: Stories, line: Line) -> Collection[str]:
 def _ras(stories: Stories) -> Said | None:
     """A report may be from any time. After the first exits, it lists the victims too."""
     missing, behind = (_named_by_ras(stories, kind) for kind in ("ras_missing", "ras_behind"))
-    unheard = [r for r in missing if not any(s.blocked for s in stories.on_host.get(r.host, ()))]
+    unheard = [r for r in missing if not stories.has_waited(r.host)]
     if unheard and (sides := _sides_of_a_cut(stories)) is not None:
         return ([], sides) if sides else None
     if len(unheard) == 1 and not (stories.ran_out or _may_have_left(stories, unheard[0])):

@@ -53,7 +53,7 @@ class Record:
     rank: int | None = None
     ended: bool = False  # a port that came back
     late: bool = False  # after its host's ranks had failed, so it explains nothing
-    may_be_old: bool = False  # from an earlier boot, or from as many hours ago as two zones differ
+    may_be_old: bool = False  # of an earlier boot or run, or as old as two zones differ: a lead
     shared: str = ""  # stands for its signature, if other hosts' errors may have the same cause
 
     @property
@@ -137,6 +137,12 @@ def placed(
     return ours, unplaced
 
 
+def quoted(stories: Stories) -> list[Record]:
+    """The records in rows that may as well be samples of data."""
+    lines = (x for x in stories.starts.lines if x.kind == "quoted_record" and x.who.host)
+    return [Record(x.who.host, x, "doubtful") for x in lines if not x.note.steps_after]
+
+
 def _ends_a_silence(stories: Stories, host: str, line: Line, span: _Span) -> bool:
     """A scheduler gives up a node minutes after it died, which is when it last said anything."""
     if line.kind != "node_failure" or line.stamp is None or stories.has_spoken(host):
@@ -209,9 +215,21 @@ def _weigh(stories: Stories, host: str, line: Line, late: bool) -> Record | None
     undated = stamp is None and (line.text("gauge") or stamps.uptime_s(line.note.text) is not None)
     grade = "firm" if own_process else _grade_by_date(stories, host, line)
     unsure = not own_process and (undated or early_s > IN_FLIGHT_S)
+    grade = "plausible" if unsure and grade != "doubtful" else grade
     return Record(
-        host, line, "plausible" if unsure and grade != "doubtful" else grade, rank, late=late
+        host, line, grade, rank, late=late, may_be_old=_may_be_another_runs(stories, line)
     )
+
+
+def _may_be_another_runs(stories: Stories, line: Line) -> bool:
+    """Its rank times out further down, and a run that logs no start could have begun between."""
+    story = stories.all.get(line.who) if line.who.is_a_process and line.stamp is None else None
+    waited = story.first(TIMED_OUT) if story else None
+    if not (story and waited and waited.log is line.log and waited.note.last > line.note.last):
+        return False
+    stood_s = -stories.clocks.before_last_step_s("", stories.stalled_at)
+    stalled_at_once = stories.steps_are_dated and stories.stalled_at and stood_s <= CLOCK_SLACK_S
+    return not (story.joined or stalled_at_once)
 
 
 def _came_before_start_up(stories: Stories, host: str, line: Line) -> bool:

@@ -61,7 +61,7 @@ def may_follow_a_quiet_host(stories: Stories, faults: Sequence[Record]) -> bool:
     """One host raised, and another's log just stops. With no time-out, either may have led."""
     if len({record.host for record in faults}) != 1 or any(record.shared for record in faults):
         return False
-    if any(story.first(TIMED_OUT) for story in stories.all.values()):
+    if stories.has_timed_out:
         return False
     if not all(_may_be_a_loss(record.line) for record in faults):
         return False

@@ -28,7 +28,7 @@ class Endings:
     def __init__(self, stories: Stories) -> None:
         self._stories = stories
         self._told = {rank: story for rank, story in stories.of_rank.items() if story.logs}
-        self._timed_out = any(story.first(TIMED_OUT) for story in stories.all.values())
+        self._timed_out = stories.has_timed_out
         self._link_failed = any(
             line.role == "link" for story in stories.all.values() for line in story.lines
         )

@@ -23,6 +23,7 @@ _JOB_MARK = re.compile(
 _PREVIOUS = re.compile(r"(?<![a-z])prev(?:ious)?(?![a-z])")
 _DIGITS = re.compile(r"\d+")
 _OF_A_START = ("launched", "started", "progress", "launcher_summary")
+_SIZES = ("group_size", "world_size")
 _EARLIER = "it is of an earlier run"
 _UNDATED = "several jobs' folders lie together, and no date shows whether it is the last's"
 
@@ -128,17 +129,32 @@ def _are_runs(tasks: list[Log]) -> bool:
                 homes[rank].add(log.named["of_array"])
     if all(len(names) < 2 for names in homes.values()):
         return False
+    if any(map(_holds_its_world, tasks)):
+        return True
     restarted = [log for log in tasks if log.earlier_runs_end or _went_on(log)][:1]
     ran_beside = (_overlap(log, x) for x in restarted for log in tasks if log is not x)
     has_hosts = any(len({note.who.host for note in log.notes} - {""}) > 1 for log in tasks)
     return has_hosts or not any(ran_beside)
 
 
-def _went_on(log: Log) -> bool:
-    failed = min((x.last for x in log.notes if x.reading.role != "benign"), default=inf)
-    return any(
-        x.last > failed for x in log.notes if x.reading.kind in ("launched", "started", "progress")
+def _holds_its_world(log: Log) -> bool:
+    """Whether every rank of the largest group that it tells of speaks in it."""
+    said = [note.reading.fields for note in log.notes]
+    size = max(
+        (x for fields in said for x in map(fields.get, _SIZES) if isinstance(x, int)), default=0
     )
+    ranks = {note.who.rank for note in log.notes} - {None}
+    ranks.update(x for fields in said if isinstance(x := fields.get("group_rank"), int))
+    return size > 1 and ranks == set(range(min(size, len(ranks) + 1)))
+
+
+def _went_on(log: Log) -> bool:
+    """After a restart. Steps also follow an error that was caught."""
+    failed = min((x.last for x in log.notes if x.reading.role != "benign"), default=inf)
+    ends = (x.last for x in log.notes if x.is_exit or x.reading.role in ("symptom", "link"))
+    ended = min(ends, default=inf)
+    after = {"launched": failed, "started": failed, "progress": ended}
+    return any(note.last > after.get(note.reading.kind, inf) for note in log.notes)
 
 
 def _overlap(one: Log, other: Log) -> bool:
@@ -186,6 +202,12 @@ def _keep_latest_generations(collected: Collected) -> None:
         if 0 < _step(log) <= ended_at[generation] + 1 and abs(_step(log) - last_step) > 1
     }
     _leave_out(collected, left_over if last_step else set())
+    is_marked = any(_JOB_MARK.search(each.path) for each in collected.skipped)
+    highest = max((log.who.rank or 0 for log, each in logs if each == newest), default=0)
+    for log, generation in logs if not is_marked else ():
+        log.may_be_earlier = (
+            generation < newest and (log.who.rank or 0) > highest and not _step(log)
+        )
 
 
 def _step(log: Log) -> int:

@@ -10,6 +10,7 @@ import statistics
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass, field
+from functools import cached_property
 
 from msgspec.structs import replace
 
@@ -194,11 +195,11 @@ class Stories:
     def steps_are_dated(self) -> bool:
         return self.clocks.last_step_at is not None
 
-    @property
+    @cached_property
     def has_stepped(self) -> bool:
         return any(story.steps for story in self.all.values())
 
-    @property
+    @cached_property
     def has_timed_out(self) -> bool:
         return any(story.first(TIMED_OUT) for story in self.all.values())
 
@@ -300,7 +301,7 @@ class Stories:
         if line.role == "benign":
             if bus_id := line.text("bus_id"):
                 self.ranks_by_bus[who.host][bus_id[:-1].lstrip("0")] = who.rank  # 3b000 is 3b:00.0
-            for name in ("interface", "adapters", "network"):
+            for name in ("interface", "adapters", "network", "release"):
                 if name in fields:
                     self.setup[who.host][name] = line
 
@@ -448,7 +449,7 @@ class Stories:
                 continue
             if line.log.path in kernels or line.kind in _OF_THE_LAUNCHER:
                 continue
-            if line.kind in _STATEMENTS:
+            if line.kind in _STATEMENTS or line.kind == "quoted_record":
                 continue
             if line.who != NOBODY and not is_record(line):
                 covered[line.who, line.log.path], last = line.log, line

@@ -10,7 +10,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from firstfault.analyze.place.lines import TIMED_OUT
+from firstfault.analyze.place.lines import TIMED_OUT, missing_ranks
 from firstfault.analyze.place.stories import Stories, Story
 from firstfault.analyze.read.dumps import DEFAULT_GROUP, group_label
 from firstfault.evidence.positions import Op
@@ -138,8 +138,7 @@ def _peer(stories: Stories, rank: int) -> str:
 
 def _named_by_the_rank(stories: Stories, rank: int, wait: _Wait) -> Op | None:
     layout = stories.layout
-    listed = (x.note.reading.fields.get("missing_ranks") for x in stories.of_rank[rank].lines)
-    if missing := [each for ranks in listed if isinstance(ranks, list) for each in ranks]:
+    if missing := [each for x in stories.of_rank[rank].lines for each in missing_ranks(x)]:
         members = sorted({rank, *(each for each in missing if each < layout.ranks)})
         return Op(group_channel("monitored", members), 1, "operation")
     there = layout.ranks_on(_peer(stories, rank))

@@ -13,7 +13,7 @@ from operator import itemgetter
 
 from msgspec import Struct
 
-from firstfault.analyze.read import giving_up, ras
+from firstfault.analyze.read import giving_up, ras, wrappers
 from firstfault.analyze.read.appended_runs import Restarts
 from firstfault.analyze.read.repeats import Again, Repeats
 from firstfault.analyze.read.who import NOBODY, Labels, Who, of_joined_file, said_in
@@ -47,11 +47,14 @@ _TELLS_APART = _IDENTITY | {"host", "printed_by", "rank", "local_rank", "pid"}
 _UNREAD = Reading("benign", "unknown", {})  # of a repeat, until it is known to be the last
 _OUTLIVED = frozenset(("ignored_exception", "thread_exception"))
 _OF_LATER_LINES = _OUTLIVED | {"next_file", "summary_row", "relayed", "chained_exception"}
-_FIELDS_KEPT = frozenset(("address", "bus_id", "group_size", "world_size", "adapters", "network"))
+_FIELDS_KEPT = frozenset(
+    {"address", "bus_id", "group_size", "world_size", "adapters", "network", "release"}
+)
 _KINDS_KEPT = frozenset(
     {"progress", "port_up", "driver_load", "started", "launched", "placement", "introduction"}
     | {"drive_error", "other_device_error", "word_of_a_wait", "pipeline"}
     | {"boot", "boot_report", "storage_back", "pod_started", "name_not_found", "fewer_adapters"}
+    | {"quoted_record"}
     | ras.ROWS
     | _OF_LATER_LINES
 )
@@ -88,6 +91,7 @@ class Log(Struct, array_like=True, gc=False, tag="log"):
     ended: Stamp | None = None
     last_uptime_s: float | None = None
     earlier_runs_end: int = 0  # the line, if the file holds any
+    may_be_earlier: bool = False  # than the last run, though nothing shows it
     remark: str = ""  # on how it was read, for the report
     damage: str = ""  # why it could not be read to its end
     earlier_suspects: list[Note] = []  # results that an earlier run left for the last to check
@@ -347,6 +351,10 @@ def condense(lines: Iterable[str], log: Log, classifier: Classifier, labels: Lab
                     Reading(raised.role, raised.kind, reading.fields | raised.fields),
                     None,
                 )
+            if reading.kind == "quotation" and (record := _record_in(line, classifier)):
+                # A kernel's log holds no training data.
+                is_one, form = log.is_a_kernels, None
+                line, reading = record if is_one else (line, Reading("benign", "quoted_record", {}))
             if reading.kind == "stack_frame" and not _is_kept(reading):
                 condenser.last_frame = number
                 raised_by = number + LINES_OF_A_FRAME if 'File "' in line else 0
@@ -377,6 +385,13 @@ def condense(lines: Iterable[str], log: Log, classifier: Classifier, labels: Lab
         _date_by_later_lines(log.notes, enumerate(tail, number - len(tail) + 1), labels)
         log.ended = next(filter(None, map(stamps.wall, reversed(tail))), None)
         log.lines, log.last_uptime_s = number, stamps.uptime_s(line)
+
+
+def _record_in(line: str, classifier: Classifier) -> tuple[str, Reading] | None:
+    """The fatal record in a row of JSON that may be a log's, or a sample of data."""
+    text = wrappers.message_or_data(line) if line.startswith("{") else ""
+    reading = classifier.match(text)
+    return (text, reading) if reading.role == "hardware" else None
 
 
 def _is_an_order_to_stop(note: Note) -> bool:

@@ -5,6 +5,7 @@ import json
 import re
 import tempfile
 import tomllib
+import zlib
 from array import array
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
@@ -18,8 +19,9 @@ import msgspec
 from firstfault.evidence.logs import stamps
 from firstfault.evidence.logs.stamps import Stamp
 
-MAX_LINES_ABOVE = 30  # a title, a query and its settings may come before an export's rows
-HEAD_LINES = 100
+MAX_LINES_ABOVE = 100  # a title, a query and its settings may come before an export's rows
+HEAD_LINES = 200
+FIRST_OBJECTS = 30
 MAX_LINES_OF_A_ROW = 2000
 MAX_ROW_CHARS = 1 << 20
 MAX_BROKEN_OBJECTS = 1000
@@ -47,6 +49,7 @@ _ISO = re.compile(r"\d{4}-\d\d-\d\dT[\d:.]+Z", re.ASCII)
 _A_LEAP_YEAR = datetime(2000, 1, 1, tzinfo=UTC)
 _YEAR_AFTER_THE_DAY = re.compile(r", \d{4},? (?:@ )?")
 _ONLY_A_TIME = re.compile(r"\d\d?:\d\d[\d:.,]*")
+_MAY_OPEN_ROWS = re.compile(r"""\s*\{|\[\s*(?:\{|$)|[\w@#."'() ,;\t|/-]{3,2000}$""")
 _OPENS_JSON = re.compile(r'\s*(?:\[\s*)?\{\s*"')
 _OPENS_AN_OBJECT = re.compile(r'\{\s*"')
 _BETWEEN_OBJECTS = re.compile(r'\s*(?:["\[\]{},]|```|$)')
@@ -55,9 +58,8 @@ _decode_object = json.JSONDecoder(strict=False).raw_decode
 _decode_row = msgspec.json.Decoder(dict[str, object]).decode
 
 
-_Row = tuple[
-    int, str, str
-]  # its line in the file, its text, and its time as the collector wrote it
+# Its line in the file, its text, and its time as the collector wrote it.
+_Row = tuple[int, str, str]
 
 
 class Unwrapped:
@@ -70,8 +72,8 @@ class Unwrapped:
         self._lacks_messages = False
 
     def __iter__(self) -> Iterator[str]:
-        head = list(islice(self._written, HEAD_LINES))
-        lines, first = chain(head, self._written), head[0] if head else ""
+        head, rest = _head(self._written)
+        lines, first = chain(head, rest), head[0] if head else ""
         if _STAMPED.match(first) or _FULL_DATE.match(first) or _JOURNALS_HEAD.match(first):
             plain = self._in_order(_from_plain(*each) for each in enumerate(lines, 1))
         elif _RULE.fullmatch(first):
@@ -101,6 +103,8 @@ class Unwrapped:
     def _rows(self, head: Sequence[str], lines: Iterator[tuple[int, str]]) -> Iterator[_Row] | None:
         rows: Iterator[_Row]
         for at, line in enumerate(head[: MAX_LINES_ABOVE + 1]):
+            if at and not _MAY_OPEN_ROWS.match(line):
+                continue
             if _are_rows_of_json(head[at:], is_first=not at):
                 rows = (self._from_json(*each) for each in lines)
             elif _is_a_document(head[at:]):
@@ -190,6 +194,21 @@ class Unreadable(OSError):
     """The rest of a file cannot be made out."""
 
 
+def _head(lines: Iterator[str]) -> tuple[list[str], Iterator[str]]:
+    """Its first lines, and the rest. Damage among them is raised only once they have been read."""
+
+    def raising(error: Exception) -> Iterator[str]:
+        yield from ()
+        raise error
+
+    head: list[str] = []
+    try:
+        head.extend(islice(lines, HEAD_LINES))
+    except (OSError, EOFError, zlib.error) as error:
+        return head, raising(error)
+    return head, lines
+
+
 def has_rows(head: bytes) -> bool:
     """Whether a file begins as a log in JSON does, or with several rows."""
     lines = head.decode("utf-8-sig", "replace").splitlines(keepends=True)[:HEAD_LINES]
@@ -199,6 +218,10 @@ def has_rows(head: bytes) -> bool:
     return any(
         _are_rows_of_json(x, is_first=len(x) == len(lines)) or _is_a_document(x) for x in starts
     )
+
+
+def message_or_data(line: str) -> str:
+    return _first(_object(line) or {}, _DATA["message_or_data"])
 
 
 def _object(line: str) -> dict[str, object] | None:
@@ -230,7 +253,7 @@ def _first_objects(lines: Sequence[str]) -> Iterator[dict[str, object]]:
         return
     text = "".join(lines)[:MAX_ROW_CHARS]
     is_json = _are_most(list(map(_BETWEEN_OBJECTS.match, text.split("\n"))))
-    for found in islice(_OPENS_AN_OBJECT.finditer(text), MAX_LINES_ABOVE * is_json):
+    for found in islice(_OPENS_AN_OBJECT.finditer(text), FIRST_OBJECTS * is_json):
         with suppress(ValueError, RecursionError):
             yield _decode_object(text, found.start())[0]
 

@@ -1,0 +1,155 @@
+"""The hosts that are worth a look, and whether a list of candidates is complete.
+
+`ambiguous` says that the origin is among its hosts. Where that rests on elimination, every other
+host must be seen to have waited, and some candidate must not. A few hosts that are unaccounted for
+join the list. Otherwise nobody is named, and all of them are leads.
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
+
+from msgspec.structs import replace
+
+from firstfault.analyze.judge import lateness
+from firstfault.analyze.judge.evidence import Evidence
+from firstfault.analyze.judge.records import Record
+from firstfault.analyze.place.layout import UNNAMED
+from firstfault.analyze.place.log_positions import quiet_hosts
+from firstfault.attribution.case import MAX_AMBIGUOUS_HOSTS, name_hosts
+from firstfault.attribution.results import NOBODY
+from firstfault.attribution.verdict import Finding, HostLead, Verdict
+
+MAX_LEADS = 64
+
+_BY_ELIMINATION = ("no_last_words", "lost_peer", "silent_host", "hang", "unproven_record")
+_STOPS = "its logs stop at the last step, as a dead host's do, and as logs that were cut do"
+
+
+def naming_nobody(finding: Finding, summary: str, leads: Iterable[str]) -> Finding:
+    """Its ranks stay if no file names their hosts, since no lead can then stand for them."""
+    finding = replace(finding, outcome="unattributed", summary=summary, proof=NOBODY, claim=None)
+    has_names = not all(host.startswith(UNNAMED) for host in finding.hosts)
+    return replace(finding, hosts=(), ranks=() if has_names else finding.ranks, leads=tuple(leads))
+
+
+class Leads:
+    def __init__(self, evidence: Evidence) -> None:
+        self._evidence, self._stories = evidence, (stories := evidence.stories)
+        self._records: dict[str, Record] = {}  # each host's first
+        for record in (*evidence.faults.values(), *evidence.leads):
+            self._records.setdefault(record.host, record)
+        self._quiet = quiet_hosts(stories, evidence.dumped, in_any_file=True)
+        self._waited = evidence.waiting.union(filter(stories.has_waited, stories.hosts))
+
+    def completed(self, finding: Finding, is_in_doubt: bool) -> Finding:
+        """Takes an ambiguous one. `is_in_doubt` if its own proof does not bound its hosts."""
+        listed, hosts = finding.hosts, self._stories.hosts
+        if 0 < sum(host.startswith(UNNAMED) for host in listed) < len(listed):
+            summary = f"{finding.summary}, and no file names the host of every candidate"
+            return naming_nobody(finding, summary, self._in_order(listed))
+        is_stated = finding.rule == "unproven_record" and self._evidence.are_leads_stated
+        has_one_end = finding.rule == "dead_path" and len(listed) < 2
+        if has_one_end and len(hosts) > 1:
+            return naming_nobody(finding, finding.summary, listed)
+        if is_stated or not (is_in_doubt or finding.rule in _BY_ELIMINATION):
+            return finding
+        unseen = self._unaccounted_for(listed)
+        candidates = self._in_order((*listed, *unseen))
+        if not unseen and hosts.intersection(listed) - self._waited:
+            return replace(finding, hosts=candidates)
+        if not unseen:
+            summary = f"{finding.summary}, and every host waited"
+            return naming_nobody(finding, summary, candidates)
+        if any(host.startswith(UNNAMED) for host in unseen):
+            summary = f"{finding.summary}, and some ranks are not seen to have waited"
+            return naming_nobody(finding, summary, candidates)
+        summary = f"{finding.summary}, and nothing shows that {name_hosts(unseen)} had waited"
+        if hosts.issubset(candidates) or len(candidates) > MAX_AMBIGUOUS_HOSTS:
+            return naming_nobody(finding, summary, candidates)
+        return replace(finding, hosts=candidates, summary=summary)
+
+    def ranked(self, verdict: Verdict) -> tuple[HostLead, ...]:
+        """An attributed verdict's are the hosts that may have failed beside those that it names."""
+        found: dict[str, str] = {}
+        for host, why in self._all(verdict):
+            if host and not host.startswith(UNNAMED):
+                found.setdefault(host, why)
+        named = verdict.hosts if verdict.outcome == "attributed" else ()
+        return tuple(HostLead(*each) for each in found.items() if each[0] not in named)[:MAX_LEADS]
+
+    def _all(self, verdict: Verdict) -> Iterator[tuple[str, str]]:
+        evidence, stories = self._evidence, self._stories
+        for finding in verdict.findings if verdict.outcome != "attributed" else ():
+            yield from ((x, self._why(x, finding)) for x in (*finding.hosts, *finding.leads))
+        if verdict.outcome == "ambiguous":
+            return
+        if verdict.outcome == "attributed":
+            told = (line for story in stories.all.values() for line in story.lines)
+            # Otherwise the job may have ended before they could speak.
+            if stories.has_timed_out or any(line.role == "link" for line in told):
+                yield from ((host, _STOPS) for host in self._quiet if host not in self._waited)
+            yield from ((r.host, _told(r)) for r in evidence.leads if r.may_be_old)
+            return
+        if len(self._records) < len(stories.hosts):
+            yield from ((host, _told(record)) for host, record in self._records.items())
+        unseen = stories.hosts - self._waited
+        if 2 * len(unseen) <= len(stories.hosts):
+            yield from ((host, self._why(host, None)) for host in self._in_order(sorted(unseen)))
+        yield from ((record.host, _told(record)) for record in evidence.noted)
+
+    def _unaccounted_for(self, listed: Sequence[str]) -> tuple[str, ...]:
+        """A slow host loses its peers too, once one of them has given up on it."""
+        stories = self._stories
+        others = sorted(x for x in stories.hosts.difference(listed) if not self._had_left(x))
+        quitters = [host for host in listed if self._may_have_given_up(host)]
+        return tuple(
+            host
+            for host in others
+            if host not in self._waited
+            or not all(lateness.had_arrived(stories, host, each) for each in quitters)
+        )
+
+    def _had_left(self, host: str) -> bool:
+        """Whether it has no rank, and the job stepped on after its last step."""
+        stories = self._stories
+        own = max((story.last_step for story in stories.on_host.get(host, ())), default=0)
+        reached = max((story.last_step for story in stories.all.values()), default=0)
+        return not stories.layout.ranks_on(host) and 0 < own < reached - 1
+
+    def _may_have_given_up(self, host: str) -> bool:
+        stories = self._stories
+        errors = filter(None, (story.own_error for story in stories.on_host.get(host, ())))
+        is_told = stories.may_have_given_up(host) is not None
+        return is_told or any(lateness.may_be_a_wait(stories, error) for error in errors)
+
+    def _in_order(self, hosts: Sequence[str]) -> tuple[str, ...]:
+        """One that may have given up a wait points at the few that never came."""
+        stories = self._stories
+        silent = [x for x in hosts if x not in self._waited and not stories.has_spoken(x)]
+        has_quitter = any(map(self._may_have_given_up, hosts))
+        first = silent if has_quitter and 2 * len(silent) < len(stories.hosts) else []
+        return tuple(dict.fromkeys((*first, *hosts)))
+
+    def _why(self, host: str, finding: Finding | None) -> str:
+        stories = self._stories
+        if record := self._records.get(host):
+            quit = lateness.may_be_a_wait(stories, record.line)
+            return (
+                f"it may only have given up a wait: {record.line.quoted}" if quit else _told(record)
+            )
+        if gap := next(
+            filter(None, map(self._evidence.gaps.get, stories.layout.ranks_on(host))), None
+        ):
+            return _STOPS if gap.kind == "stops" else gap.text
+        if host in self._quiet and host not in self._waited:
+            return _STOPS
+        if finding and host in finding.hosts and finding.rule not in _BY_ELIMINATION:
+            return finding.summary
+        if host in self._waited:
+            return "it lost a peer or timed out, but may have been late itself"
+        return "it is not seen to have waited for any other host"
+
+
+def _told(record: Record) -> str:
+    if record.may_be_old:
+        return f"nothing shows that this is of the failure, and not older: {record.line.quoted}"
+    return record.line.quoted
