@@ -128,11 +128,14 @@ def test_leads_are_in_the_json(tmp_path):
     assert lead["host"] == SOUND and f"{SOUND}/dmesg:1: {xid()}" in lead["why"]
 
 
-@pytest.mark.parametrize("has_nccl_lines", [False, True])
-def test_an_arrays_task_that_caught_an_error_is_a_run_of_its_own(tmp_path, has_nccl_lines):
+@pytest.mark.parametrize(("has_nccl_lines", "last_rank"), [(False, 1), (True, 1), (True, 2)])
+def test_an_arrays_task_that_caught_an_error_is_a_run_of_its_own(
+    tmp_path, has_nccl_lines, last_rank
+):
     def task(at, caught, last):
         begun = started(HOSTS[at:][:1], [0], gpus=4) * has_nccl_lines
-        ended = raised(last, 1) + torchrun(0, 1, 1, "09:20:00", HOSTS[at])
+        rank = last_rank if at else 1
+        ended = raised(last, rank) + torchrun(0, rank, 1, "09:20:00", HOSTS[at])
         return begun + steps() + caught + steps(600, 10) + ended
 
     oom = ["[rank0]: torch.OutOfMemoryError: CUDA out of memory. Tried to allocate 2.00 GiB."]

@@ -9,7 +9,6 @@ from tests.analyze.outright import KINDS, Job
     ("kind", "seed"), [("a_monitor_kills_a_waiter", 28), ("one_host_has_another_nccl", 0)]
 )
 def test_the_files_are_the_same_whichever_host_was_the_culprit(tmp_path, kind, seed):
-    """These are the inputs of two expected failures in test_open.py."""
     left = {}
     for host in Job(seed).but(Job(seed).other):
         job = Job(seed)

@@ -4,6 +4,7 @@ import re
 import statistics
 from collections import defaultdict
 from collections.abc import Callable
+from itertools import takewhile
 from math import inf
 
 from firstfault.analyze.place.names import Names
@@ -23,7 +24,6 @@ _JOB_MARK = re.compile(
 _PREVIOUS = re.compile(r"(?<![a-z])prev(?:ious)?(?![a-z])")
 _DIGITS = re.compile(r"\d+")
 _OF_A_START = ("launched", "started", "progress", "launcher_summary")
-_SIZES = ("group_size", "world_size")
 _EARLIER = "it is of an earlier run"
 _UNDATED = "several jobs' folders lie together, and no date shows whether it is the last's"
 
@@ -122,6 +122,8 @@ def _keep_latest_job(collected: Collected) -> None:
 
 def _are_runs(tasks: list[Log]) -> bool:
     """Whether slurm-N_K are an array's runs. One run's nodes also pass a rank on, at a restart."""
+    if any(map(_holds_its_world, tasks)):
+        return True
     homes: dict[int, set[str]] = defaultdict(set)  # by rank
     for log in tasks:
         for rank in {note.who.rank for note in log.notes}:
@@ -129,8 +131,6 @@ def _are_runs(tasks: list[Log]) -> bool:
                 homes[rank].add(log.named["of_array"])
     if all(len(names) < 2 for names in homes.values()):
         return False
-    if any(map(_holds_its_world, tasks)):
-        return True
     restarted = [log for log in tasks if log.earlier_runs_end or _went_on(log)][:1]
     ran_beside = (_overlap(log, x) for x in restarted for log in tasks if log is not x)
     has_hosts = any(len({note.who.host for note in log.notes} - {""}) > 1 for log in tasks)
@@ -138,14 +138,15 @@ def _are_runs(tasks: list[Log]) -> bool:
 
 
 def _holds_its_world(log: Log) -> bool:
-    """Whether every rank of the largest group that it tells of speaks in it."""
-    said = [note.reading.fields for note in log.notes]
-    size = max(
-        (x for fields in said for x in map(fields.get, _SIZES) if isinstance(x, int)), default=0
-    )
-    ranks = {note.who.rank for note in log.notes} - {None}
-    ranks.update(x for fields in said if isinstance(x := fields.get("group_rank"), int))
-    return size > 1 and ranks == set(range(min(size, len(ranks) + 1)))
+    """Whether every member of each group joined in it, in one start, and it has no other rank."""
+    members: dict[int, set[object]] = defaultdict(set)  # by the group's size
+    one_start = takewhile(lambda note: note.reading.role == "benign", log.notes)
+    for fields in (note.reading.fields for note in one_start):
+        if isinstance(size := fields.get("group_size"), int):
+            members[size].add(fields.get("group_rank"))
+    highest = max((note.who.rank or 0 for note in log.notes), default=0)
+    are_whole = all(len(joined) == size for size, joined in members.items())
+    return are_whole and max(members, default=0) > max(highest, 1)
 
 
 def _went_on(log: Log) -> bool:
