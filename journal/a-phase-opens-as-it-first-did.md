@@ -38,3 +38,5 @@ A test of tracked state can still leave the job's loop out. If no run has shown 
 ## What broke
 
 `while job.step < total and (step := job.begin(total))` shows that it has left its loop only as the phase ends, so its checkpoint holds the lines after the loop too. The test of `job.step` had kept a new process out of that loop, and code for left-out loops had undone those lines. Now the process came in, and ran them twice. Such a loop is now left out for every script, which also mends one that ends by `islice`.
+
+The opening added three flags to a process that already had too many. `life.py` now has its stages and their moves in one table, in place of six flags of `Passage` and `Start`. Those of `Loop` and `CommitPoint`, which are about one attempt and one copy, are still flags.
