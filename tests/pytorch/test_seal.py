@@ -22,6 +22,7 @@ optimizer = torch.optim.SGD(model.parameters(), {rate}, 0.9)
 shared, own, on_load = [], [], None
 {before}
 process.track([model, optimizer, *shared], own, on_load)
+{tracked}
 for n in process.steps():
     {read}
     process.reduce()
@@ -35,10 +36,14 @@ for n in process.steps():
 class Process:
     """Calls a seal as a loop does. It begins at a checkpoint's course, if it is given one."""
 
-    def __init__(self, before="", after="", read="", course=None, ignore=(), rate=0.1, steps=12):
+    def __init__(
+        self, before="", after="", read="", course=None, ignore=(), rate=0.1, steps=12, tracked=""
+    ):
         self.course, self._ignore, self._steps = course or Course(), ignore, steps
         self.said, self.surveys = [], 0
-        text = SCRIPT.format(before=dedent(before), after=after, read=read, rate=rate)
+        text = SCRIPT.format(
+            before=dedent(before), after=after, read=read, rate=rate, tracked=tracked
+        )
         names = {"process": Hidden(self), "__name__": "__main__"}
         exec(compile(text, "script.py", "exec"), names)
 
@@ -151,6 +156,15 @@ def test_an_average_that_moves_little_more_than_it_rounds_is_refused_or_told():
     script = "ema = model.weight.detach().clone()", "ema.mul_(0.9999).add_(w, alpha=0.0001)"
     with pytest.raises(RefusalError, match="`ema`"):
         Process(*script, course=Process(*script, rate=1e-7).saved(), rate=1e-7)
+
+
+def test_a_copy_of_the_weights_from_after_track_must_be_the_jobs():
+    lines = "model.weight.data += {}; start = copy.deepcopy(model); noise = torch.rand(3) + {}"
+    first = Process(tracked=lines.format(0, 0))
+    assert first.said == []
+    Process(tracked=lines.format(0, 1), course=first.saved())
+    with pytest.raises(RefusalError, match="lacks `start` as"):
+        Process(tracked=lines.format(1, 0), course=first.saved())
 
 
 def test_a_variable_that_gets_a_tensor_is_told_in_that_very_step():

@@ -88,6 +88,8 @@ def test_what_each_phase_builds_or_sets_anew_is_sound(job):
                     die_once() if (step.number, job.replica) == (10, 1) else None
                     x = level * scale * step.batch
                     model(x).sum().backward()
+                if step.number == 8:
+                    y = model.weight.detach() + 1
             y = x = model.weight.clone()
     """)
     assert done.status == 0 and len(done.told("Plan")) == 1
@@ -147,3 +149,22 @@ def test_a_steps_tensors_are_not_kept_alive_into_the_next(job):
         hosts=1,
     )
     assert done.status == 0 and [note["is_kept"] for note in done.notes] == [False] * 8
+
+
+@pytest.mark.parametrize("batches", [None, 4])
+def test_a_replacement_that_copies_later_weights_as_its_phase_opens_is_refused(
+    job, tmp_path, batches
+):
+    done = job(f"""
+        job.track(model, optimizer)
+        for total in job.phases([3, 10**6]):
+            start = model.weight.detach().clone()
+            for step in job.steps(total, global_batches={batches}):
+                with step:
+                    die_once() if (step.number, job.replica) == (6, 1) else time.sleep(0.02)
+                    for batch in step.work if {batches} else [step.batch]:
+                        model(torch.ones(2) * (batch % 3 + 1)).sum().backward()
+                note() if step.committed else None
+    """)
+    assert done.status == 1 and "lacks `start`" in done.told("the job has failed")[0]
+    assert f"step-{done.notes[-1]['step']}" in {p.name for p in tmp_path.glob("checkpoints/*/*")}
