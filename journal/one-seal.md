@@ -31,6 +31,15 @@ rounds, and a generator that walks a later item by an index. Of 20 scripts that 
   witness does, and asks all to leave the loop and save.
 - **The remedy did not load.** A rerun that tracks one more object did not fit the checkpoint. It may now add objects at the end, if the checkpoint
   records an untracked change, or if they are `Counts`.
+- **What did not change could still be wrong.** An independent model tester copied the weights in a phase's opening lines, for a rollback. A new process
+  copied later ones, and the job ended 8e-3 from plain PyTorch with status 0. So digests of what a phase opens with go with the state too. Without phases,
+  only tensors of a weight's shape do, or unseeded noise would end a job of one replica at its first restart.
+- **A list of indices is a data set.** The same tester shuffled one in place as each phase opened, and a replacement trained on other samples. A list of
+  distinct whole numbers or names is now sealed against reordering. One that grows, or that counts, is still plain.
+- **A variable from an earlier phase was owed to a process that had skipped that phase**, which ended a sound job. It binds the name or fails on it.
+
+One price remains. A variable that is bound before the loop, and again by each evaluation, looks just like the best weights so far. It is logged at its first
+change, and a new process is refused until the script ignores it.
 
 Where it is not known whether twins agree on a value, as in a job of one replica, the new process is refused. The other choice loses an average in silence.
 

@@ -489,6 +489,17 @@ def test_so_does_one_whose_items_have_noise():
     assert read(process(make(), state=own.counted), 1, take=unlabelled) == [5]
 
 
+@pytest.mark.xfail(strict=True, reason="nothing can look into workers, and noise never repeats")
+def test_so_does_one_whose_noisy_items_come_from_workers_that_persist():
+    class Noisy(Crops):
+        def __getitem__(self, at):
+            return 0, super().__getitem__(at)[1] + torch.rand(8) / 2
+
+    read(own := process(data.DataLoader(Noisy(), None, **KEPT)), 5, take=unlabelled)
+    later = process(data.DataLoader(Noisy(), None, **KEPT), state=own.counted)
+    assert read(later, 1, take=unlabelled) == [5]
+
+
 @pytest.mark.parametrize("kind", [data.DataLoader, StatefulDataLoader])
 @pytest.mark.parametrize(("steps", "looks"), [(2, 9), (4, 1)])
 def test_the_script_may_read_a_streams_loader_whose_workers_persist(kind, steps, looks):

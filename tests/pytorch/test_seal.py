@@ -40,7 +40,7 @@ class Process:
         self, before="", after="", read="", course=None, ignore=(), rate=0.1, steps=12, tracked=""
     ):
         self.course, self._ignore, self._steps = course or Course(), ignore, steps
-        self.said, self.surveys = [], 0
+        self.said, self._has_a_scheduler = [], "schedule" in before
         text = SCRIPT.format(
             before=dedent(before), after=after, read=read, rate=rate, tracked=tracked
         )
@@ -54,7 +54,8 @@ class Process:
 
     def steps(self):
         course, own = self.course, self.state.own
-        self.state.setup.find_schedulers()
+        if self._has_a_scheduler:  # the search takes long
+            self.state.setup.find_schedulers()
         self.seal.expect(course)
         self.seal.begin_loop(course, is_joining=False)
         for _ in range(self._steps):
@@ -124,6 +125,12 @@ CHANGES = {
     "Python's generator": ("rng = random.Random(0)", "rng.random()", "rng"),
     "NumPy's": ("rng = np.random.default_rng(0)", "rng.random()", "rng"),
     "PyTorch's": ("rng = torch.Generator()", "torch.rand(1, generator=rng)", "rng"),
+    "a list of indices": ("order = list(range(9))", "random.shuffle(order)", "order"),
+    "a long list of files": (
+        "files = [(f'{n}.png', 0) for n in range(999)]",
+        "random.shuffle(files)",
+        "files",
+    ),
     "a data set's rows": (
         "class Rows(torch.utils.data.Dataset): pass\n(data := Rows()).rows = [1, 2, 3]",
         "data.rows.reverse()",
@@ -182,6 +189,10 @@ WARM_UP = """
 """
 SOUND = {
     "losses": ("losses, total = [], 0", "losses.append(loss.detach()); total += loss.item()"),
+    "counts and a log": (
+        "hits, seen = [0] * 9, [*range(-9, 0)]",
+        "hits[n % 9] += n; seen.append(n)",
+    ),
     "a bar": ("bar = torch.hub.tqdm(total=99)", "bar.update(1)"),
     "a library's writer": ("writer = queue.Queue()", "writer.put(w.clone())"),
     "a logger": ("log = logging.getLogger('x')", "log.warning('%s', w)"),

@@ -155,20 +155,12 @@ def test_a_replica_that_is_back_from_sitting_out_does_not_lose_to_a_survivors_sp
     assert (job.train(witnesses=[1]), job.failed, job.losers) == ({0: 1.0}, set(), {0})
 
 
-@pytest.mark.xfail(strict=True, reason="a later loop may read by replica")
-def test_a_process_that_joins_between_two_loops_and_differs_is_not_applied():
+def test_a_process_that_joins_between_two_loops_with_other_numbers_leaves_the_loop_unverified():
+    """The seal refuses one that lacks a tensor. A plain number is the script's to track."""
     job = Job(2, broken(1.5, 1))
     job.new = {1}
     next_loop(job)
-    assert job.train().get(1, 1.0) == 1.0
-
-
-@pytest.mark.xfail(strict=True, reason="its replicas differ by design")
-def test_a_new_process_with_other_settings_is_noticed_in_an_unverified_loop():
-    job = Job(3, lambda by, *_: 1 + by / 2, calibrates=False)
-    job.train()
-    job.new, job.compute = {1}, lambda by, *_: 1 + by**2 / 4
-    assert job.train().get(1, 1.5) == 1.5
+    assert job.train() == {0: 1.0, 1: 1.5} and job.memory.unverified and not job.losers
 
 
 @pytest.mark.parametrize(("replicas", "error"), [(1, 1e3), (3, 1.05)], ids=["alone", "small"])

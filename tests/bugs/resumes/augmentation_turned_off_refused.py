@@ -16,7 +16,7 @@ script("""
     job = firstfault.torch.join("checkpoints")
     model, data = build(), Scaled()
     stream = job.stream(torch.utils.data.DataLoader(data, batch_size=16))
-    job.track(model, torch.optim.SGD(model.parameters(), 0.01), own=[stream])
+    job.track(model, torch.optim.SGD(model.parameters(), 0.01), own=[stream], ignore=os.environ["IGNORE"].split())
     for step in job.steps(int(os.environ["TOTAL"])):
         data.flips = step.number >= 2 and (CONTROL or step.number < 10)
         with step:
@@ -25,9 +25,12 @@ script("""
         if step.committed:
             note(first=indices[0].item())
 """)
-first = Run("--local-hosts=1", TOTAL=11)
+NAME = "source:dataset.flips"
+refused = Run("--local-hosts=1", TOTAL=11, IGNORE="")
+need(f'ignore=["{NAME}"]' in refused.output, "the setting was not refused", refused)
+first = Run("--local-hosts=1", TOTAL=11, IGNORE=NAME)
 need(first.status == 0, "the first run failed", first)
-run = Run("--local-hosts=1", TOTAL=20)
+run = Run("--local-hosts=1", TOTAL=20, IGNORE=NAME)
 conclude(
     run.status,
     f"exit {run.status} {[e['first'] for e in run.notes('first')]} {run.said('are not those')}",

@@ -14,9 +14,7 @@ import torch
 from firstfault.torch.state import dataloaders
 from firstfault.torch.state.counts import Counts
 from firstfault.torch.state.ordering import Ordering
-from firstfault.torch.state.survey import Cover, Survey, is_under
-
-MOST_IN_A_SETTING = 4  # a longer sequence that changes and keeps its size holds samples
+from firstfault.torch.state.survey import FEW, Cover, Survey, is_under
 
 Condition = dict[str, bytes]
 
@@ -48,7 +46,7 @@ class Edits:
             if not found.is_restored(path, self.tracked):
                 self.by_script.add(path)
                 was = (before or {}).get(path)
-                if type(mark) is type(was) is tuple and mark[0] == was[0] > MOST_IN_A_SETTING:
+                if type(mark) is type(was) is tuple and mark[0] == was[0] > FEW:
                     self._samples.add(path)
                     self.shuffled.add(_named(path))
         self._as_left = now
