@@ -79,21 +79,55 @@ def test_two_that_differ_again_after_going_back_are_refused(job):
     assert "RefusalError: Linear['weight'] differs between replicas after 13" in done.output
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="untracked state would look the same")
-def test_two_replicas_outlive_a_weight_that_flips_after_a_replacement(job):
+@pytest.mark.parametrize("replica", [0, 1])
+def test_two_replicas_outlive_a_weight_that_flips_as_a_later_loop_begins_or_is_saved(job, replica):
     script = """
-        job.track(model, optimizer, counts)
-        for step in job.steps(math.inf):
-            with step:
-                if (job.replica, step.number) == (1, 2):
-                    die_once()
-                model(torch.ones(2) * step.batch).sum().backward()
-            if step.committed and until_whole(step, 2):
-                break
-            if (job.replica, counts.whole, job.generation) == (0, 5, 0):
-                model.weight.data.fill_(1234.5)
+        job.track(model, optimizer)
+        for total in job.phases([3, 24]):
+            for step in job.steps(total):
+                with step:
+                    model(torch.ones(2) * step.batch).sum().backward()
+                at = [(0, 20), (1, 4)][int(sys.argv[1])]
+                if step.committed and (job.replica, job.step) == at and not job.generation:
+                    model.weight.data.fill_(1234.5)
+        note(weight=model.weight.max().item())
     """
-    assert job(script).status == 0
+    done = job(script, replica)
+    assert done.status == 0, done.output
+    assert done.notes[0]["weight"] == done.notes[1]["weight"] < 100
+    assert not any("node" in line for line in done.told("Verdict"))
+
+
+AFTER_A_COPY = """
+job.track(model, optimizer, counts)
+has_seen_step_1 = False
+for step in job.steps(math.inf):
+    with step:
+        if (job.replica, step.number) == (1, 2):
+            die_once()
+        model(torch.ones(2) * step.batch).sum().backward()
+    has_seen_step_1 |= step.committed and step.number == 1
+    if step.committed and until_whole(step, 2):
+        break
+    is_due = job.host == "node0" if sys.argv[1] == "host" else has_seen_step_1
+    if step.committed and counts.whole == int(sys.argv[2]) and is_due:
+        model.weight.data.fill_(1234.5)
+note(weight=model.weight.max().item())
+"""
+
+
+@pytest.mark.parametrize("cause", ["host", "untracked setting"])
+def test_weights_that_part_after_a_copy_end_the_job_with_both_causes_and_no_host_named(job, cause):
+    """Both change the same weights of the same process. A restart would hide the setting's loss."""
+    done = job(AFTER_A_COPY, cause, 5)
+    assert (done.status, done.notes) == (1, [])
+    assert "Either a host got an update wrong, or the script updates replicas" in done.output
+    assert [line.split()[3] for line in done.told("Verdict")] == ["node1:"]  # for its death
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new process outvotes nobody")
+def test_a_weight_that_flips_in_a_joiners_only_twin_is_not_copied_to_it(job):
+    assert all(note["weight"] < 100 for note in job(AFTER_A_COPY, "host", 1).notes)
 
 
 def test_a_joiner_that_was_sent_a_weight_as_the_passes_began_to_change_it_does_not_count(job):

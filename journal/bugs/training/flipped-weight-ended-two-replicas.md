@@ -21,3 +21,22 @@ open: the evidence is that of a script's mistake, or there is nothing certain to
 **Test.** `test_two_replicas_outlive_a_flipped_weight`,
 `test_two_that_differ_again_after_going_back_are_refused`, and the expected failure
 `test_two_replicas_outlive_a_weight_that_flips_after_a_replacement`.
+
+## Later
+
+Two of the three bars have gone. Twins' digests now dispute a wrong checkpoint, so a split at a checkpoint's step goes back to the one
+before it. And a later loop's first steps go back like any others, since an epoch's start is no likelier to be a mistake than a flip.
+
+The bar after a copy stays. We looked for evidence that would part a flip from a lost setting:
+
+| Idea | Why not |
+|---|---|
+| A flip moves few elements | So does `if flag: bias.clamp_()` |
+| Retrain from the checkpoint, and see whose weights come again | Both new processes lack the setting, so they match the joiner in both cases |
+| Heal the younger process, and refuse if it differs again | If the elder flipped, both then hold the wrong weights |
+
+`test_weights_that_part_after_a_copy_end_the_job_with_both_causes_and_no_host_named` runs both, and the message now gives both causes first.
+
+**A find.** We flipped a weight at nine places around a rejoin. No verdict named a host for it. But the third idea is what the vote does in a
+joiner's first two steps: the elder's flip was copied, and the job exited 0. That is the lone replica's blind spot, two steps longer.
+It is open: `test_a_weight_that_flips_in_a_joiners_only_twin_is_not_copied_to_it`.

@@ -62,7 +62,9 @@ class Differences:
     ) -> RefusalError:
         """`exchange` gives nothing if twins cannot be asked."""
         own = digests.by_path(tree := state.without_buffers())
-        is_barred = self.has_copied or is_saved or course.step <= course.check_until
+        # A job's first steps hold no work worth a restart, and most mistakes show in them.
+        is_barred = self.has_copied or (course.loop == 1 and course.step <= course.check_until)
+        is_barred |= is_saved and state.passes_change_weights  # no twin can dispute that checkpoint
         is_barred = is_barred or not order.split or not self._checkpoints.mark_once(PARTED)
         sent = set(exchange(msgspec.msgpack.encode((own, is_barred))))
         said = [msgspec.msgpack.decode(each, type=tuple[dict[str, bytes], bool]) for each in sent]
@@ -82,8 +84,10 @@ class Differences:
             self._runtime.restart(f"{what}, and no majority says which is right")
         saved = f". The checkpoint of step {order.step} may hold the wrong one" * is_saved
         return RefusalError(
-            f"{what}; change shared state only from shared state, averaged gradients and "
-            "step.shared, and give what belongs to one replica to track(..., own=[...]). Give "
-            "gradients that are in no .grad to step.reduce(buffers=...). If the script does all "
-            f"that, a host is broken{saved}"
+            f"{what}. Either a host got an update wrong, or the script updates replicas "
+            "differently, and nothing says which. Change shared state only from tracked state, "
+            "averaged gradients and step.shared, and give what belongs to one replica to "
+            "track(..., own=[...]). Give gradients that are in no .grad to "
+            "step.reduce(buffers=...). If the script does all that, test the hosts, and run the "
+            f"job again to resume from its checkpoint{saved}"
         )
