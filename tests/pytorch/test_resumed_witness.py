@@ -103,7 +103,7 @@ model, flat = torch.nn.Linear(32, 1, bias=False), torch.zeros(1, 32)
 torch.nn.init.zeros_(model.weight)
 optimizer = torch.optim.SGD(model.parameters(), job.replicas)
 own = [type("Bare", (), {"state_dict": dict, "load_state_dict": id})()] if has("bare") else []
-job.track(model, optimizer, own=own)
+job.track(model, optimizer, own=own, gradients=[flat] * has("tracked"))
 model.weight.grad = flat[:] if has("viewed") else None
 for step in job.steps(int(sys.argv[1]), manual=True):
     with step:
@@ -126,7 +126,6 @@ note(uses=model.weight[0, : job.batches].tolist())
     [
         (2, 4, []),
         (1, 4, []),
-        (2, 4, ["bare"]),
         (1, 4, ["bare", "viewed"]),
         (1, 3, ["bare", "clears first"]),
         (2, 4, ["by hand", "clears first"]),
@@ -140,32 +139,50 @@ def test_each_batch_in_a_flat_sum_is_applied_once_across_a_checkpoint(job, hosts
     assert [note["uses"] for note in done.notes] == [[1] * 6 * hosts] * hosts, done.output
 
 
-UNHEARD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no call shows that")
+def test_a_loop_that_cannot_repeat_an_attempt_resumes_a_flat_sum_once_that_is_tracked(job):
+    job(FLAT, 4, "bare")
+    refused = job(FLAT, 6, "bare")
+    assert (refused.status, refused.notes) == (1, []) and "gradients=[...]" in refused.output
+    assert [note["uses"] for note in job(FLAT, 6, "bare", "tracked").notes] == [[1] * 12] * 2
+
+
+BETWEEN = """
+flat, has = torch.zeros(1), sys.argv[3:].__contains__
+job.track(model, optimizer, counts, gradients=[flat] * has("tracked"))
+for phase in job.phases(range(int(sys.argv[1]))):
+    exec(sys.argv[2])
+    for step in job.steps(12 * phase + 12, manual=True):
+        with step:
+            if has("dies") and step.number == 12 and not job.generation:
+                await_checkpoint(12)
+                die_once()
+            step.reduce(buffers=[flat.copy_(torch.ones(1)) if has("overwrites") else flat.add_(1)])
+            optimizer.step() if has("applies") else None
+note(total=flat.item(), read=counts.whole)
+"""
+READS = "counts.whole += int(flat); flat.zero_()"
 
 
 @pytest.mark.parametrize(
-    ("line", "total"),
-    [
-        ("flat.zero_()", 2),
-        ("phase or flat.zero_()", 4),
-        pytest.param("flat *= 0", 2, marks=UNHEARD),
-    ],
+    ("line", "how", "total", "read"), [(READS, "", 12, 12), ("flat *= 0", "applies", 12, 0)]
 )
-def test_a_flat_sum_that_is_cleared_between_loops_stays_so_after_a_checkpoint_there(
-    job, line, total
-):
-    script = """
-        flat = torch.zeros(1)
-        job.track(model, optimizer)
-        for phase in job.phases(range(int(sys.argv[1]))):
-            exec(sys.argv[2])
-            for step in job.steps(2 * phase + 2, manual=True):
-                with step:
-                    step.reduce(buffers=[flat.add_(1)])
-        note(total=flat.item())
-    """
-    job(script, 1, line, hosts=1)
-    assert job(script, 2, line, hosts=1).notes[0]["total"] == total
+def test_the_lines_after_a_loop_get_its_flat_sum_once_that_is_tracked(job, line, how, total, read):
+    job(BETWEEN, 1, line, how, hosts=1)
+    refused = job(BETWEEN, 2, line, how, hosts=1)
+    assert (refused.status, refused.notes) == (1, []) and "gradients=[...]" in refused.output
+    (end,) = job(BETWEEN, 2, line, how, "tracked", hosts=1).notes
+    assert (end["total"], end["read"]) == (total, read)
+
+
+def test_a_buffer_that_each_step_overwrites_need_not_be_tracked(job):
+    for phases in (1, 2):
+        done = job(BETWEEN, phases, "pass", "applies", "overwrites", hosts=1)
+    assert [note["total"] for note in done.notes] == [1]
+
+
+def test_a_restart_goes_back_a_checkpoint_for_a_flat_sum_that_is_not_tracked(job):
+    done = job(BETWEEN, 2, READS, "dies", hosts=1)
+    assert [(note["total"], note["read"]) for note in done.notes] == [(12, 12)], done.output
 
 
 def test_a_restart_without_the_checkpoints_writer_is_checked_too(job):

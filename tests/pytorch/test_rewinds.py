@@ -438,8 +438,16 @@ def test_a_flat_buffer_that_is_zeroed_as_it_is_made_is_still_owed_its_sum():
     state.unapplied = set(state.parameters())
     through_a_file(state, theirs)
     made_late = functools.cache(lambda: torch.empty(2).zero_())
-    attempts(theirs, lambda: theirs.carriers([made_late().add_(1)]), dropped=0)
+    attempts(theirs, lambda: theirs.carriers([made_late().add_(1)]), dropped=1)
     assert made_late().tolist() == [2, 2]
+
+
+def test_other_buffers_than_those_that_are_tracked_are_refused():
+    (_, state), flat = holding(None), torch.zeros(2)
+    state.gradients.track_flat([flat])
+    assert [each.grad.data_ptr() for each in state.carriers([flat[:]])] == [flat.data_ptr()]
+    with pytest.raises(RefusalError, match="other buffers than"):
+        state.carriers([flat.clone()])
 
 
 def test_a_model_that_sets_a_slice_compiles_under_a_default_device_while_a_sum_is_owed():

@@ -32,11 +32,21 @@ an independent model tester found (torch-s4). Only memory that was there at the 
 We took the third for exact, and landed it. An independent model tester found that failure (torch-u5), which any loop that clears its buffer at the top
 could meet. That is likelier than this bug, so it was undone: `test_a_model_that_sets_a_slice_compiles_under_a_default_device_while_a_sum_is_owed`.
 
-**Still open.** A buffer that is cleared in another way, as by `*= 0` or in compiled code, is as before. One that is made anew between two loops looks
+**What that left open.** A buffer that is cleared in another way, as by `*= 0` or in compiled code, is as before. One that is made anew between two loops looks
 like one that is made at its first use, which is still owed its sum. A line there that reads the sum finds zeros. The guess of torch-p7 stays for those,
 and still loses a sum that begins after two updates in a row.
 
 **Cost.** Such a checkpoint is read twice.
 
-**Tests.** `test_a_flat_sum_that_is_cleared_between_loops_stays_so_after_a_checkpoint_there`, whose case of `*= 0` is an expected failure, and
-`test_the_flat_gradient_of_an_update_that_was_skipped_is_not_added_to_the_next[2]`.
+**The end of it.** No listening can tell a line that reads the sum and then clears it from one that only clears it, so `track` now takes
+`gradients=`, and such buffers are loaded like any state. A review proposed refusing every buffer that is not given there, which would
+delete the listening too. We kept it, since the usual framework clears its buffers at each top, and resumes exactly with no such argument.
+What was a guess is now refused, and only in a process that lacks the sum:
+
+| A new process owes a sum, and | Before | Now |
+|---|---|---|
+| Leaves a loop before any optimizer has applied it | The next lines found zeros | A replacement starts again, a restart goes back a checkpoint, and a rerun is refused |
+| Has left a loop after it was applied | A clearing that was not heard was undone | It is refused if its attempt gives another result with that sum than without |
+| Cannot run an attempt again | The sum was added if the latest updates suggested that | It is refused, unless the attempt was heard to clear it |
+
+**Tests.** `test_the_lines_after_a_loop_get_its_flat_sum_once_that_is_tracked`, and the three beside it.

@@ -4,9 +4,10 @@ Passes may reach a gradient by another name, or only by its address, as a CUDA g
 that outlasts the passes is put back in place. One that must read as None again, but whose memory
 something else may know, is *shelved*: if later passes write there, it is the gradient once more.
 
-A new process learns where the buffers of `reduce()` are only once its passes have written to them.
-What they should have held is *owed* until then, and that attempt is run again. Whatever the script
-has zeroed meanwhile is not owed.
+Unless `track` is given the buffers of `reduce()`, a new process learns where they are only once its
+passes have written to them. What they should have held is *owed* until then, and that attempt is
+run again. Whatever the script has zeroed meanwhile is not owed. Where that cannot be exact, since
+the attempt cannot be run again or the lines after a loop have gone without it, it is refused.
 """
 
 import sys
@@ -16,9 +17,13 @@ from contextlib import contextmanager
 import torch
 
 from firstfault.torch import skeleton
+from firstfault.torch.refusal import RefusalError
 from firstfault.torch.state import memory, unsynced
 from firstfault.torch.state.calls import Cleared
 from firstfault.torch.transport.buckets import summed_as
+
+LACKS_A_SUM = "this process lacks what the buffers of reduce() held"
+TRACK_THEM = "make them once, and give them to job.track(..., gradients=[...]) as well"
 
 
 class Gradients:
@@ -35,19 +40,31 @@ class Gradients:
         self._cleared: Cleared | None = None  # since then, unless only zeros are owed
         self.began_without_flat = False  # the latest attempt
         self.is_mid_sum = False  # no optimizer has stepped on the latest mean
-        self._updates_in_a_row = 0
+        self._are_tracked = False  # the carriers, which are then never others
+        self._has_left_a_loop = False  # while they were owed
+        self._uncleared: dict[torch.Tensor, float] = {}  # the norm of what each one then lacked
+        self._without: dict[torch.Tensor, torch.Tensor] = {}  # and what the passes made of that
         self._averaged = 0  # so many parameters, in a step that no top has followed yet
         self._are_kept = False  # one that was applied has outlasted the next passes
         self._is_as_marked = False
         self._shelved: dict[torch.Tensor, torch.Tensor] = {}
         self._held = self._held_by_the_script()
 
+    def track_flat(self, gradients: Sequence[torch.Tensor]) -> None:
+        self._are_tracked = bool(self.carriers(gradients))
+
     def carriers(self, gradients: Sequence[torch.Tensor]) -> list[torch.Tensor]:
         """Stand-ins for parameters, whose `.grad` are these."""
-        known, parts = self._carriers, map(skeleton.local, gradients)
-        self._carriers = {}
-        for part in (each.detach() for each in parts):
-            key = skeleton.identity(part)
+        parts = {skeleton.identity(each): each.detach() for each in map(skeleton.local, gradients)}
+        if self._are_tracked:
+            if parts and list(parts) != list(self._carriers):
+                raise RefusalError(
+                    "reduce() was given other buffers than job.track(..., gradients=[...]), or in "
+                    "another order; make them once, and give the same list to both"
+                )
+            return list(map(self._carriers.__getitem__, parts))
+        known, self._carriers = self._carriers, {}
+        for key, part in parts.items():
             self._carriers[key] = carrier = known[key] if key in known else part.detach()
             carrier.grad = part
         if self._cleared:
@@ -64,22 +81,38 @@ class Gradients:
             if cleared and value is not None and value.shape == carrier.shape:
                 at_top = cleared.rest_of(value.to(carrier), carrier, at_top=True)
                 self._marked_flat[key], self.began_without_flat = at_top, True
-                is_lacking = self.is_mid_sum and _storage(carrier) not in loaded
-                if is_lacking and value.isfinite().all():  # for a loop that cannot repeat
-                    carrier.grad.add_(cleared.rest_of(at_top, carrier, at_top=False))
+                rest = cleared.rest_of(at_top, carrier, at_top=False)
+                if rest.any() and _storage(carrier) not in loaded:
+                    self._uncleared[carrier] = _norm(rest)
 
-    def note_averaged(self, parameters: set[torch.Tensor], has_optimizers: bool) -> None:
+    def leave_loop(self) -> bool:
+        """Returns whether the lines after it would lack a sum that no optimizer has applied."""
+        self._has_left_a_loop = self._cleared is not None
+        return self._has_left_a_loop and self.is_mid_sum
+
+    def check_flat(self, can_repeat: bool) -> None:
+        """Of each attempt that may count. The lines after a loop may clear a buffer unheard.
+
+        That cannot matter if the passes give the same with what was owed as without it.
+        """
+        if self.began_without_flat:
+            if self._uncleared and not can_repeat:
+                raise RefusalError(f"{LACKS_A_SUM}, and cannot run an attempt again; {TRACK_THEM}")
+            in_doubt = self._uncleared if self._has_left_a_loop else ()
+            self._without = {each: each.grad.clone() for each in in_doubt}
+            return
+        without, norms, self._without, self._uncleared = self._without, self._uncleared, {}, {}
+        if not all(_norm(each.grad - was) < norms[each] / 2 for each, was in without.items()):
+            raise RefusalError(f"{LACKS_A_SUM} after the lines between two loops; {TRACK_THEM}")
+
+    def note_averaged(self, parameters: set[torch.Tensor]) -> None:
         self.unapplied, self.is_mid_sum = parameters, False
-        self._averaged = len(parameters) * has_optimizers
+        self._averaged = len(parameters)
 
     def _flat_now(self) -> dict[tuple[object, ...], torch.Tensor]:
         """Between steps."""
-        if averaged := self._averaged:
-            has_stepped, self._averaged = len(self.unapplied) != averaged, 0
-            # A loop that steps every time, and clears at its top, has only skipped an update.
-            has_skipped = self._updates_in_a_row > 1 and bool(self._marked_flat)
-            self.is_mid_sum = not (has_stepped or has_skipped)
-            self._updates_in_a_row = (self._updates_in_a_row + 1) * has_stepped
+        if self._averaged:
+            self.is_mid_sum, self._averaged = len(self.unapplied) == self._averaged, 0
         return {key: each.grad for key, each in self._carriers.items() if each.grad.any()}
 
     def mark(self) -> None:
@@ -164,6 +197,7 @@ class Gradients:
 
     def load_flat(self, values: Sequence[torch.Tensor | None], is_mid_sum: bool) -> None:
         self._owed, self.is_mid_sum = [] if self._carriers else list(values), is_mid_sum
+        self._has_left_a_loop, self._uncleared, self._without = False, {}, {}
         if self._cleared:
             self._cleared.end()
         self._cleared = Cleared() if any(each is not None for each in self._owed) else None
@@ -248,6 +282,10 @@ class Gradients:
         (plain := torch.zeros(1, device="cpu")).grad = torch.zeros(1, device="cpu")
         held = (p for p in found if sys.getrefcount(p.grad) > sys.getrefcount(plain.grad))
         return {each: id(each.grad) for each in held}
+
+
+def _norm(tensor: torch.Tensor) -> float:
+    return float(tensor.to(torch.promote_types(tensor.dtype, torch.float32)).norm())
 
 
 def _is_written(zeros: torch.Tensor) -> bool:
