@@ -1,7 +1,9 @@
 """Groups on NCCL, against its stand-in. tests/gpu has the real thing."""
 
+import weakref
 from functools import partial
 from pathlib import Path
+from time import sleep
 from types import SimpleNamespace
 
 import pytest
@@ -43,6 +45,22 @@ def test_an_operation_that_ends_only_by_an_abort_is_not_taken_for_a_result(twins
     with pytest.raises(Aborted):
         twins[0].wait_for(call)
     twins[1].wait_for(twins[1].reduce(torch.ones(3)))  # or Gloo's sum would be left behind
+
+
+def test_no_communicator_is_left_for_the_interpreters_exit(twins, monkeypatch):
+    """Though its abort is slow, and calls that were begun behind a stuck one are never awaited."""
+    monkeypatch.setattr("firstfault.torch.transport.groups.EXIT_WAIT_S", 0.0)
+    abort = stand_in_nccl.Communicator.abort
+    monkeypatch.setattr(stand_in_nccl.Communicator, "abort", lambda it: (sleep(0.3), abort(it)))
+    backends = [weakref.ref(group.backend) for group in twins]
+    sums = [group.backend._group._gloo for group in twins]
+    for _ in range(2):
+        twins[0].reduce(torch.ones(3))
+    end_threads(twins)
+    left = [backend() for backend in backends]
+    for _ in range(2):  # or Gloo's sums would be left behind
+        sums[1].allreduce([torch.ones(3)]).wait()
+    assert left == [None, None]
 
 
 def test_a_group_forms_without_the_store_that_waits_for_name_servers(monkeypatch, request):

@@ -4,8 +4,9 @@ It is formed, used and aborted. Neither forming nor a Gloo call can be cancelled
 thread that does all its waiting, and whoever aborts it just walks away. The tensors of a call that
 had not ended by then may still be written to, and must never be used again.
 
-A thread that came back from Gloo while the interpreter shuts down would abort the process. So
-before it exits, a rank breaks the connections of its abandoned calls and waits for their threads.
+A thread that came back from Gloo while the interpreter shuts down would abort the process, and
+CUDA is unloaded then under whatever still uses NCCL. So before it exits, a rank breaks the
+connections of its abandoned calls and waits for their threads, which destroy their backends.
 """
 
 import queue
@@ -22,6 +23,7 @@ from firstfault.torch.transport.copying import Sockets
 from firstfault.torch.transport.nccl import Nccl
 
 EXIT_WAIT_S = 2.0  # a thread that takes longer is connecting to a peer that will never answer
+CLOSE_WAIT_S = 10.0  # for one that has formed. NCCL's abort takes half a second on an idle host
 
 
 class Aborted(Exception):
@@ -150,7 +152,9 @@ class Group:
             self._fail(error)
             raise Aborted from None
         self._begun += 1
-        self._waits.put(wait)
+        with self._changed:
+            if not self.is_over:
+                self._waits.put(wait)
         return self._begun
 
     def wait_for(self, number: int) -> None:
@@ -200,6 +204,8 @@ class Group:
         self.abort()
         if self._backend:
             self._backend.close()
+        while not self._waits.empty():  # each would keep the backend until the interpreter ends
+            self._waits.get()
         self._backend = None
 
     def _fail(self, error: RuntimeError) -> None:
@@ -219,11 +225,18 @@ class Group:
         if backend := self._backend:
             backend.break_calls()
 
+    @property
+    def has_a_backend(self) -> bool:
+        return self._backend is not None
+
 
 def end_threads(groups: Sequence[Group]) -> None:
+    waits_s = [CLOSE_WAIT_S if group.has_a_backend else EXIT_WAIT_S for group in groups]
     for group in groups:
         group.abort()
         group.break_calls()
-    give_up_s = time.monotonic() + EXIT_WAIT_S
-    for thread in (each for group in groups for each in group.threads):
-        thread.join(max(give_up_s - time.monotonic(), 0.0))
+    began_s = time.monotonic()
+    for group, wait_s in zip(groups, waits_s, strict=True):
+        for thread in group.threads:
+            limit_s = wait_s if thread is group.thread else EXIT_WAIT_S
+            thread.join(max(began_s + limit_s - time.monotonic(), 0.0))
