@@ -26,3 +26,15 @@ can compute it.
 
 **Test.** `test_the_first_update_in_place_of_a_nan_is_clipped`, whose case with a branch is an expected
 failure.
+
+## Designs that we worked out later, and did not build
+
+| Design | What stopped it |
+|---|---|
+| Always skip that one update, as a loop that skips would | It is exact by construction, and deletes the replay. But it drops every replica's batch, where the manual promises the others' mean and `master_weights_lose_update.py` checks that |
+| Skip it only if a dispatch mode hears the script measure the NaN | `if job.leads: log(norm)` measures in one replica, and `rank == 0` in one shard. They must all agree or they part, and that takes two collectives inside an optimizer's hook, outside the driver |
+| Run the block again with the others' mean | The usual unverified loop has a bare loader, which would move on |
+| Clip the mean to the last norm that was applied | It changes loops that do not clip, and a new process has no such norm |
+| An argument that says the loop never skips | It is exact for those who give it, and leaves the default as it is |
+
+The choice is between the first and today's. It changes a promise, so the row stays.
