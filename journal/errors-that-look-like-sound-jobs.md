@@ -57,3 +57,8 @@ two replicas, a process that joins between two loops and differs looks like a la
 by replica: `test_a_later_loop_may_still_read_by_replica[2]` and the expected failure
 `test_a_process_that_joins_between_two_loops_and_differs_is_not_applied` give the review the same
 numbers, and want opposite answers.
+
+That gap was wider than it looked: any replacement that took longer than the rest of an epoch came in with no witness, and an independent
+model tester trained on other data that way. Failing every such joiner would park a replica of a sound script whose later loop reads by replica.
+So the survivor now says whether the very lines that run this loop have run a verified one. If so, the joiner must match. Each twin goes by
+its own stack and says the result in its summary, since stacks can differ between twins, and their reviews must not.

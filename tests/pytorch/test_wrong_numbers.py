@@ -329,3 +329,31 @@ def test_a_small_error_that_a_known_product_shows_is_never_applied(job, hosts, f
     for each in done.notes:
         expected = -0.01 * sum(means[step + 1] + 1 for step in range(each["step"]))
         assert each["weight"] == pytest.approx(expected, rel=1e-5)
+
+
+LATER_LOOP = """
+job.track(model, optimizer)
+weight = 1.0
+def train(total):
+    global weight
+    for step in job.steps(total):
+        with step:
+            die_once() if (job.replica, step.number) == (1, 3) else None
+            (model(torch.ones(2) + step.batch % 3).sum() * weight).backward()
+            time.sleep(0.05 * (step.number > 5))
+        weight = 1.5 if step.committed and step.number == 1 else weight
+for total in job.phases([4, math.inf]):
+    if total == 4 or sys.argv[1] == "same":
+        train(total)
+    else:
+        train(total)
+"""
+
+
+@pytest.mark.parametrize("lines", ["same", "other"])
+def test_a_process_that_comes_in_a_later_epoch_must_match_its_only_twin(run, tmp_path, lines):
+    """Other lines may read by replica, so there the loop only becomes unverified."""
+    path = script(tmp_path, TOP + LATER_LOOP)
+    job = run("--elastic", "--local-hosts=2", "--spares=1", path, lines)
+    until(lambda: "WitnessError" in job.output or "unverified" in job.output)
+    assert ("WitnessError" in job.output) == (lines == "same")

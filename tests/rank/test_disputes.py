@@ -60,6 +60,13 @@ def test_a_later_loop_may_still_read_by_replica(replicas):
     assert (job.failed, job.losers, job.memory.unverified) == (set(), set(), summary.DIFFER)
 
 
+def test_but_a_process_that_joins_between_two_epochs_and_differs_is_not_applied():
+    job = Job(2, broken(1.5, 1), has_matched_here=True)
+    job.new = {1}
+    next_loop(job)
+    assert (job.train(), job.failed) == ({0: 1.0}, {1})
+
+
 def test_a_replica_that_has_lost_has_no_gradient_applied_unchecked():
     job = Job(3, broken(1.05, 1))
     patrol(job)
