@@ -304,9 +304,17 @@ def test_a_wait_for_a_file_is_seen_without_leave_to_read_the_call(tmp_path, monk
         assert until(lambda: WaitReader(rank.pid).read().on == "file")
 
 
-def test_a_main_thread_that_spins_beside_one_that_communicates_is_reported_within_a_minute():
+MAY_WAIT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may await the other")
+
+
+@pytest.mark.parametrize(
+    "seen",
+    [Wait("device"), Wait(manner="spins"), pytest.param(Wait(manner="polls"), marks=MAY_WAIT)],
+    ids=["device", "spins", "polls"],
+)
+def test_a_main_thread_that_hangs_beside_one_that_communicates_is_reported_within_a_minute(seen):
     driver = Driver.training(inventory=(kernel := Sees()))
-    kernel.seen = Wait("device")
+    kernel.seen = seen
     driver.publish(0, main_moved_at_s=driver.now_s)
     driver.wait(60)
     assert any(shot.positions[0].dormant for shot in driver.snapshots())
