@@ -35,6 +35,18 @@ def test_a_hung_host_is_swapped_at_the_stall_limit_and_returns_on_probation(star
     shows_closing(site, "h1", "replaced")
 
 
+def test_a_rank_that_spins_gets_a_provisional_verdict_that_costs_nothing_if_it_goes_on(start):
+    site = start(pp=1, timing=LONG)
+    gate = site.folder / "gate"
+    site.request("h1", f"while not os.path.exists({str(gate)!r}): sum(range(10**5))")
+    (incident,) = site.until("a verdict", site.incidents)
+    gate.touch()
+    assert (incident["hosts"], incident["provisional"]) == (["h1"], True)
+    site.is_well()
+    assert site.until("it closes", lambda: site.incidents()[0]["closed"]) == "resumed"
+    assert (site.plans(), site.aside(), site.strikes(), site.restarted()) == ([], {}, {}, [])
+
+
 def test_a_repaired_hang_leaves_the_job_reading_as_training(start):
     site = start(dp=4, pp=1)
     site.request("h1", HANG)
