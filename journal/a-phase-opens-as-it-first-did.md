@@ -22,6 +22,8 @@ In a phase's opening lines, `job.step` and `job.batches` are what they first wer
 | Refuse one that equals the total at one loop | A count of batches does so by chance |
 | **Refuse one that is set before `phases`, and equals two different totals in turn** | Chosen. It needs no fault, and leaves a checkpoint from which the mended script goes on |
 
+A tester then found two sound scripts that it refused. In one, `next_save = job.step + 10` equalled each total without being it. An `int` must now be the very object that `job.steps` was given, which tells those apart above 256. In the other, `self.end = job.step + 10` looks just like a carried total, and the message offered the line that the script already had. It now names `ignore=` too.
+
 That look only refuses. What it cannot see, such as `sum(lengths)` or `done + 10`, shows when a new process asks for another total than the job's. From then on its totals are in doubt: a twin's stands, and with no twin it is refused before an update. Earlier only a total that fell short raised that doubt, so `start + 20 * epoch`, with `start` read before `phases`, trained too long after a restart.
 
 Reading a function's `f_locals` leaves a copy of them in its frame. That would have kept the last phase's logits alive through the next, so the copy is emptied.

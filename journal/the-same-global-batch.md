@@ -63,7 +63,7 @@ The first version gave step `s` the batches from `s * N`, which needs no state. 
 | Keep a list of `(step, N)` | A second account of what `Course.batches` already counts, and it knows nothing of a plain loop before |
 | **Number a step's places from the unused batches** | Chosen. Plain and global loops share `Unused`, so a number that a plain loop left behind is trained first |
 
-With `N` given to each `job.begin`, a joiner is a step behind: its script worked `N` out before it had the state. So the state that it copies carries the `N` of the step in flight. Twins exchange their `N` only in a group's first step, so each step now also checks that the shares which counted add up to it. That needs no further message.
+With `N` given to each `job.begin`, a joiner is a step behind: its script worked `N` out before it had the state. So the state that it copies carries the `N` of the step in flight. Twins exchange their `N` only in a group's first step, so each step now also checks that the shares which counted add up to it. That needs no further message. The check soon caught another bug: a replacement that lacks untracked state withdraws its gradient after its share was dealt, and the step would have been short. Such a replica now asks for a new deal.
 
 `reduce(sums=...)`, `step.share` and `Uncompared` came with the port, served only adapters for frameworks, and had no test here. They were removed.
 

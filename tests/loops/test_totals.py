@@ -72,9 +72,11 @@ def test_the_step_that_a_rerun_reads_before_a_lone_loop_can_be_exported():
     assert torch.load(io.BytesIO(file.getvalue())) == {"step": 50}
 
 
-def entered(top, lines, items="[10, 10, 20]", wrapper="{}", check=None):
+def entered(top, lines, items="[10, 10, 20]", wrapper="{}", check=None, ignored=()):
     """How many loops a script has entered, and the refusal that it then got."""
     totals, tracked, loops = Totals(), [Counts(total=0)], []
+
+    totals.ignored = ignored
 
     def phases(items):
         totals.note_variables(tracked)
@@ -126,10 +128,18 @@ def test_a_carried_total_is_refused_at_the_second_loop(wrapper, top, lines, name
         ("total = 90", "steps(total)"),
         ("seen = 0", "steps(2 * n); seen += 4 * n"),
         ("pass", "counts.total += n; steps(counts.total)"),
+        ("next_save = 1000", "steps(100 * n); next_save += 1000"),
     ],
 )
 def test_a_total_that_a_new_process_would_have_too_is_not(top, lines):
     assert entered(top, lines, "[10, 20, 30]") == (3, "")
+
+
+@pytest.mark.parametrize("items", ["[10, 10, 20]", "[1000, 1000, 2000]"])
+def test_a_variable_that_only_holds_each_total_may_be_ignored(items):
+    top, lines = "own = Namespace(end=0)", "own.end = sum(loops[-1:]) + n; steps(own.end)"
+    assert "add 'own.end' to job.track(..., ignore=[...])" in entered(top, lines, items)[1]
+    assert entered(top, lines, items, ignored=["own.end"]) == (3, "")
 
 
 @pytest.mark.parametrize(

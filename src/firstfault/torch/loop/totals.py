@@ -20,6 +20,7 @@ from firstfault.torch.loop.course import Course
 from firstfault.torch.loop.resumed_step import Counted, ResumedStep
 from firstfault.torch.refusal import RefusalError
 from firstfault.torch.state.parts import locals_of
+from firstfault.torch.state.survey import is_under
 
 MAX_DEPTH = 2  # as in `self.progress["total"]`
 MAX_PARTS = 1024  # of an object that is looked into
@@ -31,6 +32,7 @@ Variables = dict[tuple[str, str], object]  # by scope and name
 
 class Totals:
     def __init__(self) -> None:
+        self.ignored: Sequence[str] = ()  # the names that the script has said may start afresh
         self._first: Variables = {}  # as `phases` began
         self._holders: Variables = {}  # those of them that held the latest loop's total
         self._item: object = None
@@ -38,7 +40,8 @@ class Totals:
         self.doubt = ""  # about the totals of all later loops
 
     def note_variables(self, tracked: Sequence[object]) -> None:
-        self._first = _variables(tracked)
+        found = _variables(tracked).items()
+        self._first = {key: n for key, n in found if not is_under(key[1], self.ignored)}
 
     def note_opening(self, item: object, tracked: Sequence[object]) -> None:
         self._item, self._counts = item, _counts(tracked)
@@ -46,7 +49,7 @@ class Totals:
     def check_not_carried(self, total: int, tracked: Sequence[object]) -> None:
         """At the entry of each phase's loop."""
         before, now = self._holders, _variables(tracked) if self._first else {}
-        self._holders = {key: total for key in self._first if now.get(key) == total}
+        self._holders = {key: total for key in self._first if _holds(now.get(key), total)}
         for key in () if self._is_in_item(total) else self._holders:
             if before.get(key, total) != total:
                 raise _carried(key[1])
@@ -76,10 +79,16 @@ class Totals:
         self.doubt = _differs(asked, total) if asked != total else ""
 
 
+def _holds(value: object, total: int) -> bool:
+    """An equal `int` from elsewhere is another object, unless it is small."""
+    return value is total if type(value) is int else value == total
+
+
 def _carried(name: str) -> RefusalError:
     return RefusalError(
-        f"the totals of job.steps are in `{name}`, which is set before job.phases and changes from "
-        f"phase to phase, and a new process skips the phases that have ended; {_REMEDY}"
+        f"`{name}` is set before job.phases, and has held the total of each loop. If it carries "
+        f"those from phase to phase, a new process would have too few; {_REMEDY}. If no total "
+        f"depends on what it held in an earlier phase, add {name!r} to job.track(..., ignore=[...])"
     )
 
 
