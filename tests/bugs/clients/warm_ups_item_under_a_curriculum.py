@@ -10,7 +10,7 @@ class Data(Dataset):
     def __getitem__(s, i): return i, s.level
 data = Data(); data.level = 0; ds = DistributedSampler(data, 2, job.replica)
 batches = job.stream(DataLoader(data, 4, sampler=ds), on_pass=ds.set_epoch)
-opt = torch.optim.SGD(model.parameters(), .02); job.track(model, opt, own=[batches])
+opt = torch.optim.SGD(model.parameters(), .02); job.track(model, opt, own=[batches], ignore=["source:dataset.level"])
 for step in job.steps(30):
     with step:
         data.level = step.number
