@@ -54,6 +54,26 @@ def test_nor_if_it_dies_before_any_twin_has_come_to_that_step(job):
     assert job(SCRIPT, 10, "all die", "twins lag").notes[0]["weight"] < 100
 
 
+def test_a_writer_with_no_twins_digest_and_no_room_for_a_copy_gets_to_the_vote_that_clears_it(job):
+    script = """
+        import firstfault.torch.state.memory as memory
+        memory.SHARE_OF_FREE_MEMORY = 0
+        teacher = torch.nn.ParameterList([torch.nn.Parameter(torch.zeros(()), False)])
+        job.track(model, optimizer, teacher)
+        for step in job.steps(12):
+            with step:
+                with torch.no_grad():
+                    teacher[0] += 1  # for which twins leave no digest
+                if step.number == 11:
+                    await_checkpoint(10)
+                elif step.number == 10 and job.replica == 0:
+                    note(counts=os.path.exists("checkpoints/lineage-0/step-10/shard-0"))
+                model(torch.ones(2) * step.batch).sum().backward()
+    """
+    done = job(script)
+    assert (done.status, [each["counts"] for each in done.notes]) == (0, [False])
+
+
 def test_one_odd_twin_of_two_costs_no_checkpoint(job):
     done = job(SCRIPT, 10, "all die", "twin", hosts=3)
     assert done.notes[0]["weight"] < 100 and "must start again" not in done.output
