@@ -66,6 +66,8 @@ host in each long start-up, and a lead inside the rules would have started the s
   fault. The proof's own window now counts.
 - After an outage of the whole network, the last ports to return were swapped as soon as a spare was back. Those hosts
   now get the stall limit again from each other host's return.
+- Hosts that may be off the network are named together, so all must first be settled. On real processes, a sound host
+  that only the cut-off one had probed was never settled, and held the verdict back. Witnesses now probe such a host.
 - We timed a busy rank from its last move. One that had waited 48 s for storage was then named in the first moment of
   its next pass. It must now have been busy for the whole window.
 - A new process has only the site's guess of a step to go by, so with passes of 45 s a sound one was named after 40 s,

@@ -251,3 +251,14 @@ def test_a_rank_that_is_last_to_meet_may_wait_for_name_servers_whatever_the_time
         )
     verdict = scene.verdict()
     assert (verdict.hosts if verdict else ()) == named
+
+
+def test_a_host_that_only_a_cut_off_one_has_probed_is_probed_by_others():
+    scene, silent = Scene(timeout_s=600), ("silent", 6.0)
+    scene.report(5, dp(1), probes=dict.fromkeys(("h0", "h1", "h3", "h4"), silent))
+    for rank in (1, 3, 4):
+        others = {f"h{each}": ("answered", 6.0) for each in (1, 3, 4) if each != rank}
+        scene.report(rank, dp(1) if rank % 2 else recv(5, 4), probes=others | {"h5": silent})
+    assert scene.verdict() is None and "h0" in examine(scene.bundle()).needs.witnesses
+    scene.report(2, still_s=0.0, probes={"h0": ("answered", 0.5)})
+    assert (scene.verdict().hosts, scene.verdict().provisional) == (("h5",), True)
