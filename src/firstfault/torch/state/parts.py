@@ -17,7 +17,7 @@ from copy import copy
 from enum import Enum, auto
 from functools import cache, partial
 from itertools import islice
-from pathlib import PurePath
+from pathlib import Path, PurePath
 from types import (
     CellType,
     CodeType,
@@ -40,7 +40,6 @@ from firstfault.torch.state import draws
 MAX_ITEMS = 256  # of one container, evenly spaced
 
 _OURS = f"{PurePath(__file__).parents[2]}/"
-_LIBRARIES = *{sysconfig.get_path(each) for each in ("stdlib", "purelib", "platlib")}, "<frozen"
 _OVER_A_TUPLE: Any = type(iter(()))
 _STATE = Dataset, Sampler, DataLoader, SimpleNamespace
 _REGISTERED = "_modules", "_parameters", "_buffers"
@@ -130,7 +129,15 @@ def locals_of(frame: FrameType) -> dict[str, object]:
 def is_the_scripts(file: object) -> bool:
     if type(file) is not str or file.startswith(_OURS):
         return False
-    return not file.startswith(_LIBRARIES) or bool(_home and file.startswith(_home))
+    is_run = file == getattr(sys.modules["__main__"], "__file__", None)
+    return is_run or not file.startswith(_libraries()) or bool(_home and file.startswith(_home))
+
+
+@cache
+def _libraries() -> tuple[str, ...]:
+    """Python's own folder, and each that packages are installed in, as one on PYTHONPATH may be."""
+    installed = (each for each in sys.path if each and any(Path(each).glob("*.dist-info")))
+    return "<frozen", *(f"{Path(each)}/" for each in (sysconfig.get_path("stdlib"), *installed))
 
 
 def words_in(function: object, depth: int = 2) -> set[str]:
