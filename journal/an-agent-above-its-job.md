@@ -22,7 +22,10 @@ uvloop's children failed with EPERM after a `preexec_fn` that changed their user
 
 The review proposed that the sentry answer probes itself. That needs the cipher, the boards and the reporter in a process that imports nothing, which is a second stand-in. We gave the sentry the lowest real-time priority, which the stand-in inherits, and locked the sentry's pages. The agent keeps its own priority, since a flood of lines would otherwise take a core from the job.
 
-MEASURED
+| Loading the stand-in on one core beside 16 busy processes, two runs each | Time |
+|---|---|
+| Ordinary priority | 11.3 and 12.5 s |
+| Real-time priority | 0.62 and 0.62 s |
 
 The stand-in still loads from disk, so a host that is out of memory can silence it. A container's CPU quota can too.
 
