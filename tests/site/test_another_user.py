@@ -3,6 +3,7 @@
 import json
 import os
 import pwd
+import re
 import shutil
 import subprocess
 import sys
@@ -12,6 +13,8 @@ from pathlib import Path
 import psutil
 import pytest
 
+from firstfault.agent.shell.setup import Paths
+from firstfault.config.cluster import load_config
 from tests.site import cluster
 from tests.site.cluster import Site
 
@@ -28,7 +31,7 @@ folders = seat["run_dir"], os.path.dirname(seat["log_path"]), seat["run_dir"] + 
 found["writes"] = [each for each in folders if os.access(each, os.W_OK)]
 found["policy"], found["seat"] = os.sched_getscheduler(0), seat
 open(os.environ["TORCHELASTIC_ERROR_FILE"], "w").close()
-print("found", json.dumps(found), file=open("/dev/stdout", "w"), flush=True)
+print("SEEN", json.dumps(found), file=open("/dev/stdout", "w"), flush=True)
 """
 
 
@@ -74,14 +77,8 @@ def build(monkeypatch):
 def seen_by_a_rank(site):
     site.request("h0", LOOK)
     (log,) = site.folder.rglob("h0/logs/rank-0-g0.log")
-    told = site.until(
-        "it has looked",
-        lambda: (
-            log.read_text().partition("found ")[2].endswith("\n")
-            and log.read_text().partition("found ")[2]
-        ),
-    )
-    return json.loads(told.partition("\n")[0])
+    told = site.until("it has looked", lambda: re.search(r"SEEN (.*)\n", log.read_text()))
+    return json.loads(told[1])
 
 
 def test_an_elastic_job_trains_and_swaps_a_host_with_no_key_of_any(build):
@@ -170,3 +167,21 @@ def test_the_stand_in_of_a_stalled_agent_comes_before_every_ordinary_process(bui
     (stand_in,) = site.until("the stand-in runs", stand_ins)
     assert os.sched_getscheduler(stand_in.pid) == os.SCHED_RR
     assert os.sched_getscheduler(agent.pid) == os.SCHED_OTHER
+
+
+def test_the_ranks_credentials_follow_a_change_and_outlast_the_run_folder(build):
+    site = build(spares=0)
+    site.start_agent("h0")
+    site.until("it starts", lambda: "agent started" in (site.folder / "h0.log").read_text())
+    run = Paths.of(load_config(site.folder / "h0.toml"), "h0").run
+    trusted = run / "credentials/ca.pem"
+    site.command("init", "--rotate", "trust")
+    site.until("both are trusted", lambda: trusted.read_text().count("BEGIN") == 2)
+    shutil.rmtree(run, ignore_errors=True)
+    may_use = ["sh", "-c", 'test -r "$0/credentials/host/h0.pem" -a -w "$0/bell"', run]
+    as_user = {"user": USER, "group": pwd.getpwnam(USER).pw_gid, "extra_groups": []}
+    site.until("it is put back", lambda: not subprocess.run(may_use, **as_user).returncode)
+    site.agents["h0"].terminate()
+    site.agents["h0"].wait()
+    site.until("its stand-in has gone", lambda: not site.processes("h0"))
+    assert run.stat().st_uid == 0 and not (run / "bell").exists()

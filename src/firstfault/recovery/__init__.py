@@ -24,6 +24,7 @@ evictions                       those that wait, so as to roll nothing back
 sit_out                         going on without a replica, and taking it back
 laggards                        hosts that stay slow, or keep dropping out
 wrong_numbers                   replicas that have lost comparisons with their twins
+newcomers                       agents that get no orders until the ledger has greeted them
 upkeep, requests                admissions and refills; operators' requests
 finishes, ending                scripts that have run to their end; the job's end
 """

@@ -10,10 +10,15 @@ from kit import DOWN, UP, main, until  # isort: skip
 
 
 def scenario(s, control):
+    def flaky():
+        """Each cut also gets a provisional verdict, which says nothing of the next."""
+        findings = (each for r in s.records("Ruling") for each in r["verdict"]["findings"])
+        return [host for each in findings if each["rule"] == "flaky_host" for host in each["hosts"]]
+
     s.build(n=1, dp=3, pp=1, spares=1, timeout=30).up()
     for _ in range(6):
         time.sleep(4)
-        if s.named():
+        if flaky():
             break
         s.kernel("h1", *[DOWN] * control)
         s.isolate("blip", ["h1"], "train")
@@ -23,8 +28,8 @@ def scenario(s, control):
         s.need(s.whole(60), "the replica did not come back")
     outs = [r["reason"] for r in s.records("SitOut") if r["hosts"] == ["h1"]]
     s.need(len(outs) >= 4, "it sat out too seldom")
-    named = until(s.named, 10)
-    return not named, f"{len(outs)} sit-outs, named {named}; {s.brief()}"
+    named = until(flaky, 10)
+    return named != ["h1"], f"{len(outs)} sit-outs, named {named}; {s.brief()}"
 
 
 main(scenario)

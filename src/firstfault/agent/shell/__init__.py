@@ -6,4 +6,5 @@ inventory, stacks          which processes are the job's, and where a stalled ra
 spool, links, datagrams    its disk and its sockets
 rank_processes, launch     its hold on each rank
 spawn, waiter              rank processes that outlive it
+users                      running them as another user
 """

@@ -8,7 +8,6 @@ paths adopts them and sends what was left unacknowledged.
 import asyncio
 import os
 import secrets
-import shutil
 import time
 from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
@@ -167,7 +166,7 @@ class HostAgent:
             self._open = False
             # Otherwise ranks still use it, or a successor must learn their ends.
             if for_good or self._rank_processes.empty:
-                shutil.rmtree(self._paths.run, ignore_errors=True)
+                self._paths.remove_run_folder()
             self._cleanup.close()
 
     @property

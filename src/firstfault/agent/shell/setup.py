@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import shutil
 import socket
 import stat
 import tempfile
@@ -72,6 +73,15 @@ class Paths:
             draft.unlink(missing_ok=True)
             draft.symlink_to(credentials.absolute())
             draft.replace(self.run / CREDENTIALS)
+
+    def remove_run_folder(self) -> None:
+        """Another user could take its name, and root's stand-in would then write in that one's."""
+        if not self.user:
+            shutil.rmtree(self.run, ignore_errors=True)
+            return
+        with suppress(OSError):
+            for path in self.run.iterdir():
+                path.unlink(missing_ok=True)
 
     def _share_with(self, user: User) -> None:
         for folder in (self.state.parent, self.state, self.logs):
