@@ -5,7 +5,7 @@ import pytest
 from firstfault.analyze.report import analyze
 from tests.analyze.collected import HOSTS, nccl, raised, started, steps, torchrun
 from tests.analyze.test_collected import saved
-from tests.analyze.test_innocents import BROKEN, NOBODY, SOUND, judged, logs, lost_a_peer
+from tests.analyze.test_innocents import BROKEN, NOBODY, SOUND, judged, logs, lost_a_peer, pointed
 from tests.analyze.wrapped import dies, waited
 
 NAMED = ("attributed", (BROKEN,))
@@ -122,3 +122,16 @@ def test_a_host_whose_driver_does_not_load_is_named(tmp_path):
     said = nccl(2, 1, "nvmlwrap.cc:127 NCCL WARN nvmlInit_v2() failed: Driver Not Loaded")
     ending = [said, *dies("torch.distributed.DistBackendError: NCCL error in: a.cpp:9")]
     assert judged(tmp_path, logs({2: ending}, stepping=())) == NAMED
+
+
+@pytest.mark.parametrize(("name", "outcome"), [("slurm-61.out", "attributed"), ("job.out", "lead")])
+def test_a_node_lost_hours_into_a_job_that_dates_no_step(tmp_path, name, outcome):
+    begun = ["W0504 09:00:00.1 6 run.py:7] Setting OMP_NUM_THREADS", *started()]
+    lost = "[2026-05-04T13:17:10.520] " + LOST[0].format(job=61, host=BROKEN)
+    assert pointed(tmp_path, {name: begun, "slurmctld.log": [lost]}) == (outcome, (BROKEN,))
+
+
+def test_of_several_launchers_that_were_stopped_the_one_that_a_peer_lost_is_the_lead(tmp_path):
+    order = ["W0504 09:00:42.1 6 api.py:9] Received 15 death signal, shutting down workers"]
+    closed = nccl(1, 0, "NCCL WARN Connection closed by remote peer 10.9.0.3<4>")
+    assert pointed(tmp_path, logs({1: [closed]}, lambda place: order)) == ("lead", (BROKEN,))

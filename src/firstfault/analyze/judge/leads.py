@@ -92,6 +92,9 @@ class Leads:
         if len(self._records) < len(stories.hosts):
             yield from ((host, _told(record)) for host, record in self._records.items())
         unseen = stories.hosts - self._waited
+        for line in (line for story in stories.all.values() for line in story.lines[:2]):
+            if (peer := stories.peer(line)) in unseen and line.kind != "store_lost":
+                yield peer, f"a peer lost it, and it is not seen to have waited: {line.quoted}"
         if 2 * len(unseen) <= len(stories.hosts):
             yield from ((host, self._why(host, None)) for host in self._in_order(sorted(unseen)))
         yield from ((record.host, _told(record)) for record in evidence.noted)

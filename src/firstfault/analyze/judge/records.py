@@ -10,7 +10,8 @@ A kernel log reaches back to boot and covers other programs. A record is
   that ends no process, or by other hosts' clocks came just before the last step;
 - *doubtful* if it is of a device that the job does not use, or is dated well after the job
   stalled, or, with no dated step, well before;
-- *shifted* if it is out of the job's time, but would be timely in another zone. It never counts.
+- *shifted* if it is out of the job's time, but would be timely in another zone, or had the job
+  dated its steps. It never counts, and is only noted.
 """
 
 import re
@@ -96,8 +97,8 @@ def weigh(stories: Stories, logs: Sequence[Log]) -> list[Record]:
                 if in_time and not boots.is_earlier(line) and _lasted(stories, line, lines):
                     records.append(Record(host, line, "plausible"))
                 continue
-            if span and _ends_a_silence(stories, host, line, span):
-                records.append(Record(host, line, "firm"))
+            if span and (given_up := _grade_after_a_silence(stories, host, line, span)):
+                records.append(Record(host, line, given_up))
                 continue
             late = any(stamp.since(each) > IN_FLIGHT_S for each in timed_out) if stamp else False
             if in_time and (record := _weigh(stories, host, line, late)):
@@ -143,15 +144,17 @@ def quoted(stories: Stories) -> list[Record]:
     return [Record(x.who.host, x, "doubtful") for x in lines if not x.note.steps_after]
 
 
-def _ends_a_silence(stories: Stories, host: str, line: Line, span: _Span) -> bool:
+def _grade_after_a_silence(stories: Stories, host: str, line: Line, span: _Span) -> Grade | None:
     """A scheduler gives up a node minutes after it died, which is when it last said anything."""
     if line.kind != "node_failure" or line.stamp is None or stories.has_spoken(host):
-        return False
+        return None
     if line.note.steps_after >= RIDDEN_OUT_STEPS or host not in stories.hosts:
-        return False
-    after_s = -stories.clocks.before_last_step_s(host, line.stamp)
-    is_soon = line.stamp.since(span.origin) <= span.ended_s + GIVEN_UP_S
-    return stories.steps_are_dated and after_s > 0 and is_soon
+        return None
+    is_past_the_steps = stories.clocks.before_last_step_s(host, line.stamp) < 0
+    if not (is_past_the_steps or span.is_over(line.stamp)):
+        return None
+    is_soon = is_past_the_steps and line.stamp.since(span.origin) <= span.ended_s + GIVEN_UP_S
+    return "firm" if is_soon or "is_of_this_job" in line.fields else "shifted"
 
 
 def _across_a_boot(stories: Stories, record: Record, boots: Boots) -> list[Record]:

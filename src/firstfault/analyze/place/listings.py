@@ -48,6 +48,8 @@ def sift(collected: Collected, described: JobFile | None) -> list[Line]:
                 log.notes.append(note)
                 continue
             reading = note.reading
+            if job.is_numbered(note):
+                note.reading = replace(reading, fields=reading.fields | {"is_of_this_job": 1})
             for host in names.expand(note.who.host) if reading.role != "benign" else ():
                 if is_ours := job.has(host, note):
                     log.notes.append(replace(note, who=replace(note.who, host=host)))
@@ -101,7 +103,7 @@ class _Job:
         age_s = _age_s(row) or 0
         if age_s > self._started_s.get(host, inf) and not self._ran_through(host, age_s):
             return False  # a job's pods keep their names
-        if self._is_numbered(str(fields.get("job", ""))) or self._ran_on(host) or self._is_unseen:
+        if self.is_numbered(row) or self._ran_on(host) or self._is_unseen:
             return True
         if fields["listing"] == "pod":
             return self._has_the_pod(host)
@@ -112,8 +114,9 @@ class _Job:
             return False if self._is_complete and is_known else None
         return False if self._is_complete or ("job" in fields and self._numbers) else None
 
-    def _is_numbered(self, job: str) -> bool:
-        """An array's last task has the array's own number, which all the tasks' files bear."""
+    def is_numbered(self, row: Note) -> bool:
+        """As this job. An array's last task has the array's number, which all its files bear."""
+        job = str(row.reading.fields.get("job", ""))
         if not (part := _PART_OF_A_JOB.fullmatch(job)):
             return job in self._numbers
         if part["sign"] == "+":  # the parts of a heterogeneous job run and end together
