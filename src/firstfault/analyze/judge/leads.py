@@ -125,10 +125,10 @@ class Leads:
         return is_told or any(lateness.may_be_a_wait(stories, error) for error in errors)
 
     def _in_order(self, hosts: Sequence[str]) -> tuple[str, ...]:
-        """One that may have given up a wait points at the few that never came."""
+        """If the first may have given up a wait, it points at the few that never came."""
         stories = self._stories
         silent = [x for x in hosts if x not in self._waited and not stories.has_spoken(x)]
-        has_quitter = any(map(self._may_have_given_up, hosts))
+        has_quitter = any(map(self._may_have_given_up, hosts[:1]))
         first = silent if has_quitter and 2 * len(silent) < len(stories.hosts) else []
         return tuple(dict.fromkeys((*first, *hosts)))
 
