@@ -15,7 +15,19 @@ record that may be old, and an undated exception that tells no cause. After the 
 to have waited, and some candidate is not. Beside a host that may have given up a wait, a lost
 connection is no alibi, since a slow host loses its peer too. It takes a time-out, or a loss at once.
 
-@NUMBERS@
+| Of 1,720 generated incidents (`--runs 40 --first-seed 740000`) | Before | After |
+|---|---|---|
+| Exact | 1,419 | 1,507 |
+| The culprit is listed first | 110 | 131 |
+| It is listed later | 58 | 56 |
+| It is not listed, and nobody is named | 9 | 10 |
+| Ambiguous without the culprit | 2 | 0 |
+| Ambiguous, with no host at fault | 122 | 16 |
+
+Eighteen names were given up, and each of those culprits is the first lead. Exact answers rose because
+a bystander's harmless record, or a lost file system, now names nobody. Two rules were mended after a
+first run on these seeds: the order of leads after a refuted result, and a job that ran out of time.
+The 16 are waiters that a monitor killed. A hung rank that it killed leaves the same files.
 
 ## Options for a log that just stops
 

@@ -374,3 +374,9 @@ def test_logs_as_people_collect_them(tmp_path, collect, kind):
     incident = Incident(KINDS.index(kind), (kind,))
     collect(incident, incident.write(tmp_path))
     assert named(tmp_path) == truth(incident)
+
+
+def test_an_old_record_gives_no_candidates_in_a_job_that_ran_out_of_time(tmp_path):
+    incident = Incident(740026, ("time_limit",))
+    kernel_logs_in_another_zone(incident, incident.write(tmp_path))
+    assert named(tmp_path) == ("unattributed", set())

@@ -21,6 +21,7 @@ from firstfault.attribution.verdict import Finding, HostLead, Verdict
 MAX_LEADS = 64
 
 _BY_ELIMINATION = ("no_last_words", "lost_peer", "silent_host", "hang", "unproven_record")
+_OF_GIVING_UP = ("exception", "killed", "exited")  # the kinds of line that may end a wait
 _STOPS = "its logs stop at the last step, as a dead host's do, and as logs that were cut do"
 
 
@@ -54,6 +55,9 @@ class Leads:
             return finding
         unseen = self._unaccounted_for(listed)
         candidates = self._in_order((*listed, *unseen))
+        if unseen and self._stories.ran_out and not self._stories.has_timed_out:
+            summary = f"{finding.summary}, and the scheduler ended a job that may have been sound"
+            return naming_nobody(finding, summary, listed)
         if not unseen and hosts.intersection(listed) - self._waited:
             return replace(finding, hosts=candidates)
         if not unseen:
@@ -128,7 +132,9 @@ class Leads:
         """If the first may have given up a wait, it points at the few that never came."""
         stories = self._stories
         silent = [x for x in hosts if x not in self._waited and not stories.has_spoken(x)]
-        has_quitter = any(map(self._may_have_given_up, hosts[:1]))
+        record = self._records.get(hosts[0]) if hosts else None
+        has_own_cause = record is not None and record.line.kind not in _OF_GIVING_UP
+        has_quitter = not has_own_cause and any(map(self._may_have_given_up, hosts[:1]))
         first = silent if has_quitter and 2 * len(silent) < len(stories.hosts) else []
         return tuple(dict.fromkeys((*first, *hosts)))
 
