@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from firstfault import records
 from firstfault.job.view import Checkpoint
+from firstfault.wire.messages import Overheard
 from tests.decider.site import Site
 from tests.recovery.test_planner import Cluster, verdict
 
@@ -173,6 +174,26 @@ def test_a_stop_waits_for_a_save_that_outlasts_the_time_out():
     del site._beat
     site.wait(2)
     assert [plan.restore.step for plan in site.state.plans] == [40]
+
+
+def test_and_for_a_survivor_whose_agent_is_paused_for_longer():
+    site = Site.training(pp=3, spares=6)
+    site.stop()
+    site.start(min_replicas=2)
+    site.load(0, 1)
+    site.steps = {0: 40, 1: 40}
+    site.ask(records.StopJob())
+    site.lose_agent("h5")
+    told = (Overheard("h5", (replace(site._duty(1, False), step=40),), 0.0),)  # by its stand-in
+    site._beat = lambda host: replace(Site._beat(site, host), overheard=told, checkpoint=None)
+    site.wait(2)
+    site.break_gpu("h0")
+    site.wait(30)
+    site._hosts.append("h5")
+    site.wait(2)  # in which it begins to save
+    del site._beat
+    site.wait(2)
+    assert [plan.restore and plan.restore.step for plan in site.state.plans] == [40]
 
 
 def test_a_stop_that_ends_a_held_job_says_which_steps_are_unsaved():

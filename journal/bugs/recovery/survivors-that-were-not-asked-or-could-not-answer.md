@@ -43,6 +43,10 @@ of any entry since the `Stop`. We kept the reason `stopped`: `failed` would page
 evidence is the same only until its agent is back, so the plan now waits for that, for as long as the restart would cost and at most
 `policy.join_timeout_s`. "Not heard" had to mean "not since the verdict": the first draft took a heartbeat from before the copy for an answer.
 
+**A late verdict after a stop** had been seen once: a host was cut off 0.2 s after the `stop`, another's agent was paused, and it was named after
+81 s. In three such runs it was named after 3, 4 and 5 s, by the early verdicts. But two of them, whose pause outlasted a 30 s time-out, saved
+1 step of 20, and said so: the survivor's ranks never heard the request. A stop's time-out now runs from when the saver's agents have heard it.
+
 **Evicted replicas are still not asked.** We tried that for a job of one replica. But an operator may evict a host because it is stuck or
 distrusted, and `evict` says beforehand to which checkpoint the job would go back.
 
