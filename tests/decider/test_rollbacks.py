@@ -340,7 +340,24 @@ def test_a_restart_for_too_few_replicas_loads_what_the_survivor_held(is_evicted)
     assert (plan.escalation, plan.restore and plan.restore.step) == ("below_min_replicas", 30)
 
 
-def test_so_does_one_that_a_script_has_asked_for():
+def test_another_survivor_is_asked_if_the_first_is_suspended_in_its_save():
+    site = Site.training()
+    site.stop()
+    site.start(min_replicas=3)
+    site.load(0, 1, 2)
+    site.steps.update(dict.fromkeys(range(3), 30))
+    site._beat = lambda host: replace(Site._beat(site, host), checkpoint=None)
+    site.break_gpu("h2")
+    assert site.state.view.rescuer == 2
+    late = {2: (Late(4, "suspended", 1.0, 0.1),)}
+    site._duty = lambda r, broken: replace(Site._duty(site, r, broken), late=late.get(r, ()))
+    site.wait(1)
+    del site._beat
+    site.wait(2)
+    assert [plan.restore and plan.restore.step for plan in site.state.plans] == [30]
+
+
+def test_a_restart_that_a_script_has_asked_for_loads_what_a_survivor_held():
     site = two_of_three_must_train()
     site.steps.update(dict.fromkeys(range(3), 30))
     site._duty = lambda replica, broken: replace(
