@@ -16,7 +16,7 @@ script("""
     model.register_buffer("noise", torch.linspace(0, 1, rows))
     groups = [{"params": model[0].parameters()}, {"params": model[2].parameters()}]
     optimizer = torch.optim.SGD(groups[1:] if is_rerun and form == "group" else groups, 0.05)
-    job.track(model, optimizer)
+    job.track(model, optimizer, ignore=["backbone"])
     backbone = model[0].weight.detach().clone()
     for step in job.steps(20 if is_rerun else 10):
         with step:
