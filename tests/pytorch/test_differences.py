@@ -33,7 +33,8 @@ for step in job.steps(10 if has("ends there") else 16):
         moment = optimizer.state[model.weight]["momentum_buffer"]
         (moment if has("moment") else model.weight.data).fill_(1234.5)
         if has("ends there"):  # its twin does not wait for that file
-            await_file("checkpoints/lineage-0/step-10/next-digest-a-0")
+            latest = max(each for each in os.listdir("checkpoints") if each.startswith("lineage-"))
+            await_file(f"checkpoints/{latest}/step-10/next-digest-a-0")
 note(weight=model.weight.max().item())
 """
 
@@ -81,7 +82,7 @@ def test_one_odd_twin_of_two_costs_no_checkpoint(job):
 
 
 def test_a_rerun_is_refused_a_disputed_checkpoint_at_a_loops_end(job, tmp_path):
-    assert job(SCRIPT, 10, "ends there").status == 1
+    assert job(SCRIPT, 10, "ends there", "always").status == 1
     done = job(SCRIPT, 0)
     assert done.status == 1 and "step 10 differs from what its writer's twins held" in done.output
 

@@ -40,3 +40,6 @@ The bar after a copy stays. We looked for evidence that would part a flip from a
 **A find.** We flipped a weight at nine places around a rejoin. No verdict named a host for it. But the third idea is what the vote does in a
 joiner's first two steps: the elder's flip was copied, and the job exited 0. That is the lone replica's blind spot, two steps longer.
 It is open: `test_a_weight_that_flips_in_a_joiners_only_twin_is_not_copied_to_it`.
+
+**A mistake on the way.** A script that parts at a checkpoint's step every time then restarted for ever. Going back takes two restarts,
+and the lineage between them had no mark, so each split looked like the first. That lineage is now marked as it finds the dispute.
