@@ -72,3 +72,4 @@ host in each long start-up, and a lead inside the rules would have started the s
   its next pass. It must now have been busy for the whole window.
 - A new process has only the site's guess of a step to go by, so with passes of 45 s a sound one was named after 40 s,
   just as its twins ended theirs. Unless its replica has sat out, its control must now have waited as long.
+  That was not enough, since a replica also sits out for another that it is tied to. A guess now names nobody early.

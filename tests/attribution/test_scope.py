@@ -262,3 +262,12 @@ def test_a_host_that_only_a_cut_off_one_has_probed_is_probed_by_others():
     assert scene.verdict() is None and "h0" in examine(scene.bundle()).needs.witnesses
     scene.report(2, still_s=0.0, probes={"h0": ("answered", 0.5)})
     assert (scene.verdict().hosts, scene.verdict().provisional) == (("h5",), True)
+
+
+@pytest.mark.parametrize(("usual_s", "is_named"), [(0.9, True), (1.0, False)])
+def test_a_busy_rank_is_not_named_early_by_the_sites_guess_of_a_step(usual_s, is_named):
+    scene = Scene(timeout_s=600)  # which guesses 1 s
+    busy = {"usual_s": usual_s, "blocked_on": "device"}
+    edit_positions(scene, scene.report(2, enqueued=2, still_s=11), busy)
+    scene.others_wait_on_rank_2(still_s=11)
+    assert bool(scene.verdict()) == is_named

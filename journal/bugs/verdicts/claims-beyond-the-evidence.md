@@ -15,6 +15,7 @@ fetched it, and elsewhere the verdict now says only what holds for every story.
 | A kill and an Xid on one host gave two unrelated verdicts | The record was on its way as the first was given | The second refines the first |
 | With a 10 s time-out, the last rank out of `init_process_group` was named while name servers were silent | It was stuck in an operation that its peers had finished | That operation gets 50 s |
 | A first pass of 55 s on the device got every host named | Each was stuck in its own group's operation, and no rule compared the groups | Separate groups that are all in the same operation are one cause |
+| A short hang in a shared evaluation was charged with that evaluation | Agents keep three pauses, and forgot the newest of four if it was shortest by a hair | Of pauses that are about as long, the oldest goes |
 | Racks were named from a default of 16 hosts | | No default |
 
 A stuck connection to a server still names nobody and waits for the time-out. Moving its replica once would mend a bad

@@ -23,7 +23,6 @@ from firstfault.recovery.sit_out.limits import widened_s
 ROUNDS = 7
 MAX_KINDS = 64  # a script may make groups without end
 NOTABLE_FACTOR = 1.5  # an agent samples its ranks, so it can overstate a short stillness so much
-MAX_GUESS_S = 45.0  # the longest step whose stall still gets its verdict within a minute
 MAX_PAUSES = 3
 PAUSE_KEPT_S = 120.0  # by then, a twin that is still there has had its verdict
 
@@ -43,8 +42,7 @@ class Rhythm:
         """Until a round has been seen, a rank may compute for a whole step."""
         if at.state != "running":
             return 0.0
-        # That step is the site's guess, which must not put off a verdict.
-        guess_s = min(self._timing.step_s, MAX_GUESS_S)
+        guess_s = self._timing.guessed_still_s
         if not self._rounds:
             return 0.0 if at.pending else guess_s
         usual_s = self._usual_s.get(kind_of(at), 0.0)
@@ -104,11 +102,16 @@ class Rhythm:
             self._needed_s = {kind: self._longest_but_pauses_s(kind) for kind in self._usual_s}
 
     def _remember(self, pause: Pause, end_s: float) -> None:
-        """With no room, it forgets the shortest of those that have expired, or else of all."""
+        """With no room, it forgets the shortest of those that have expired, or else of all.
+
+        Of several that are about as short, the oldest goes, since twins have least use for it.
+        """
         self._pauses.append((end_s, pause))
         if len(self._pauses) > MAX_PAUSES:
             expired = [each for each in self._pauses if end_s - each[0] >= PAUSE_KEPT_S]
-            self._pauses.remove(min(expired or self._pauses, key=lambda each: each[1].lasted_s))
+            choices = expired or self._pauses
+            short_s = NOTABLE_FACTOR * min(each.lasted_s for _, each in choices)
+            self._pauses.remove(next(each for each in choices if each[1].lasted_s <= short_s))
 
     def _longest_but_pauses_s(self, kind: str) -> float:
         """A late round shows how uneven the work is. A much longer one held a pause."""
