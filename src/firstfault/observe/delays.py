@@ -115,8 +115,8 @@ class Delays:
             slow_s=slow_s,
         )
 
-    def told_up_to(self, pace: Pace) -> None:
-        self._told_to = max(self._told_to, (pace.lineage, pace.step))
+    def told_up_to(self, told_to: tuple[int, int]) -> None:
+        self._told_to = told_to
         later = [each for each in self._untold if each.after[1] and each.after >= self._told_to]
         self._untold = deque(later, maxlen=MAX_UNTOLD)
 

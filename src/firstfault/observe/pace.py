@@ -47,10 +47,9 @@ class Pacer:
         silent_s = min(now_s, listened_to_s) - self.heard_at_s
         self._wait.unheard_s, self.heard_at_s = max(self._wait.unheard_s, silent_s), now_s
 
-    def charged_up_to(self, pace: Pace | None, now_s: float) -> None:
+    def charged_up_to(self, told_to: tuple[int, int], now_s: float) -> None:
         self._disturbed_s = now_s
-        if pace:
-            self.delays.told_up_to(pace)
+        self.delays.told_up_to(told_to)
 
     def note_slow(self, slow: SlowHost | None, now_s: float) -> None:
         if self._seen:

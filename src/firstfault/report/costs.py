@@ -74,6 +74,7 @@ class Costs:
         self._pace: Pace | None = None  # the latest stamp
         self._paying: list[Charge] = []  # those of `open` that may still cost the others time
         self._usual: Pace | None = None  # the latest stamp that knew the usual step
+        self.told_to = (0, 0)  # the lineage and step up to which delays have been charged
         self.stalls: deque[Charge] = deque(maxlen=MAX_STALLS_KEPT)  # the latest with no verdict
         self._copying: set[int] = set()  # replicas that were last admitted at a boundary
         self.clocks_s: dict[str, float] = {}  # of the entry with which the disturbance began
@@ -83,15 +84,20 @@ class Costs:
         return bool(self._paying)
 
     @property
-    def latest(self) -> Pace | None:
-        return self._pace
-
-    @property
     def learned_step_s(self) -> float:
         return self._usual.step_s if self._usual else 0.0
 
     def apply(self, entry: Entry) -> None:
         """Call it just after the job's state has applied the same entry."""
+        was_disturbed, pace = self.disturbed, entry.pace
+        self._charge(entry)
+        is_charged = was_disturbed or self.disturbed or (pace and (pace.stood_s or pace.slow_s))
+        if isinstance(entry.record, records.Begin):
+            self.told_to = (0, 0)
+        elif is_charged and (told := pace or self._pace):
+            self.told_to = max(self.told_to, (told.lineage, told.step))
+
+    def _charge(self, entry: Entry) -> None:
         record, state, pace = entry.record, self._state, entry.pace
         if not self._paying:
             self.clocks_s = entry.clocks_s

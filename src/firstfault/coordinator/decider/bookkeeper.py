@@ -73,7 +73,7 @@ class Bookkeeper:
     def restore(self, costs: Costs, now: Now) -> None:
         vars(self.costs).update(vars(costs), _state=self._state)
         self._began_at, self._apart_ns = now, None
-        self.pacer.charged_up_to(self.costs.latest, now.mono_s)
+        self.pacer.charged_up_to(self.costs.told_to, now.mono_s)
         self._brief_pacer()
 
     def apply(self, entry: Entry, now: Now) -> None:
@@ -85,9 +85,9 @@ class Bookkeeper:
         if isinstance(entry.record, records.Begin):
             self.pacer = Pacer()
         elif was_disturbed or self.costs.disturbed or (pace and pace.stood_s):
-            self.pacer.charged_up_to(pace or self.costs.latest, now.mono_s)
+            self.pacer.charged_up_to(self.costs.told_to, now.mono_s)
         elif pace and pace.slow_s:
-            self.pacer.delays.told_up_to(pace)
+            self.pacer.delays.told_up_to(self.costs.told_to)
         self._brief_pacer()
         if records.plan_of(entry.record) or isinstance(entry.record, records.Begin):
             self.host_clocks.forget_earlier_settings()
