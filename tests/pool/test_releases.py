@@ -85,6 +85,45 @@ def test_a_line_from_either_side_of_a_release_that_its_agent_missed_gets_its_hos
     assert site.state.host_state("spare0") == ("quarantined" if fails else "probation")
 
 
+def cut_off_around_its_release(*history):
+    """Its agent runs, and sees the second line arrive. It hears of the release only afterwards.
+
+    Returns what that agent told, and the site once it is heard again.
+    """
+    driver, site = Driver(host="s0"), PoolSite.training()
+    driver.do("on_message", "c0", orders(1))
+    driver.do("on_lines", [XID_79])
+    site.post("spare0")
+    site.wait(2)
+    site.lose_agent("spare0")
+    for each in history:
+        if each == "release":
+            site.ask(records.Release(("spare0",)))
+        else:
+            driver.wait(3)
+            driver.do("on_lines", [each])
+        site.wait(3)
+    assert site.state.host_state("spare0") == "fenced" and "spare0" not in site.state.pool()
+    driver.do("on_message", "c0", orders(5, released={"s0": 5}))
+    driver.wait(1)
+    site.boot("spare0")
+    return (driver.beat, driver.events(), driver.events("bulk")), site
+
+
+def test_so_does_one_that_a_running_agent_sees_arrive_while_it_is_cut_off():
+    told, repaired = cut_off_around_its_release(XID_79, "release")
+    the_same, broken = cut_off_around_its_release("release", XID_79)
+    assert told == the_same
+    broken.failing.add("spare0")
+    for site in (repaired, broken):
+        site.wait(10)
+    assert (repaired.outcomes("spare0"), broken.outcomes("spare0")) == (["passed"], ["failed"])
+    assert [each.state.host_state("spare0") for each in (repaired, broken)] == [
+        "probation",
+        "quarantined",
+    ]
+
+
 @pytest.mark.parametrize(
     ("history", "is_in_doubt"),
     [

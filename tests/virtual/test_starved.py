@@ -87,8 +87,9 @@ def test_an_agent_that_sleeps_through_the_time_out_as_its_ranks_start_is_not_nam
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a frozen host looks the same")
-def test_nor_does_its_replica_sit_out_while_it_trains():
-    assert trial("attribution", 5011, is_long=True).endswith(": 0 []")
+@pytest.mark.parametrize("seed", [3072, 5011], ids=["as it starts", "while it trains"])
+def test_nor_does_its_replica_sit_out(seed):
+    assert trial("attribution", seed, is_long=True).endswith(": 0 []")
 
 
 def frozen_as_it_starts(monkeypatch, spares):

@@ -4,17 +4,16 @@ A partition leaves c2, one of five, and the quarantined spare h3 on one side. Th
 GPU falls off the bus again. c2 rejoins its peers just before h3 does. h3 forgets the line,
 and is a ready spare though nothing has tested it.
 --paused: h3 is cut off from all, and c2 is only paused. --control: h3 is cut off from all, and c2 does not lag.
---convicts: a diagnosis is not enough, and the line must quarantine h3 within 15 s.
 """
 
 import signal
 import sys
 import time
 
-from common import CONTROL, XID, log_kernel, main, must, need, until
+from common import CONTROL, XID, log_kernel, main, must, need
 from kit import BASE
 
-PAUSED, CONVICTS = "--paused" in sys.argv, "--convicts" in sys.argv
+PAUSED = "--paused" in sys.argv
 
 
 def scenario(rig):
@@ -50,8 +49,6 @@ def scenario(rig):
     rig.proxy.isolate("far")
     time.sleep(4)
     rig.proxy.isolate()
-    if CONVICTS and not until(lambda: standing() == "quarantined", 15):
-        return True, f"h3 logged a dead GPU 5 s after its release, and is a {standing()}"
     need(lambda: is_ready() or standing() == "quarantined", 90, "h3 to be heard")
     if standing() == "quarantined" or rig.http("c0", "/v1/hosts", hosts="h3")[1][0]["diagnosis"]:
         return False, "h3 is quarantined again, or was tested first"
