@@ -28,7 +28,7 @@ from tests.wire.waiting import until
 RESTARTED = View(number=2, epoch=1, regroup=2, lineage=1)
 
 
-def no_room(*_):
+def no_room(*_, **__):
     raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
 

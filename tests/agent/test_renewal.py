@@ -69,7 +69,8 @@ def test_orders_tell_of_an_echo_at_once_and_whole_orders_for_ever():
     echo = records.SetAside(echoes={"h0": "h1"}, echoes_to_ns=7)
     told = []
     for record in (records.Begin(JOB), echo, *[records.AddSpares(("s1",))] * 4):
-        value = records.encode(records.Entry(record=record, by="c0", wall_ns=1))
+        greets = {"h0": blank.incarnation} if isinstance(record, records.Begin) else {}
+        value = records.encode(records.Entry(record=record, by="c0", wall_ns=1, greets=greets))
         told += [each.message.echoed for each in decider.on_chosen(value, now)]
     assert told == [{}, *[{"h0": 7}] * 3, {}, {}]
     assert decider.on_heartbeat("h0", blank, Now(9.0, 0))[0].message.echoed == {"h0": 7}
