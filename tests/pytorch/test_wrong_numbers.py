@@ -357,3 +357,19 @@ def test_a_process_that_comes_in_a_later_epoch_must_match_its_only_twin(run, tmp
     job = run("--elastic", "--local-hosts=2", "--spares=1", path, lines)
     until(lambda: "WitnessError" in job.output or "unverified" in job.output)
     assert ("WitnessError" in job.output) == (lines == "same")
+
+
+def test_an_unchanged_scripts_wrong_gradient_is_applied_with_no_verdict(run, tmp_path):
+    text = """
+        import torch, torch.distributed as dist
+        dist.init_process_group("gloo")
+        model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(1, 1, bias=False))
+        (model(torch.ones(1)).sum() * (1 + 1000 * dist.get_rank())).backward()
+        print("mean", model.module.weight.grad.item(), flush=True)
+        dist.barrier()
+        del model
+        dist.destroy_process_group()
+    """
+    job = run("--local-hosts=2", script(tmp_path, text))
+    assert (job.wait(), job.told("Verdict")) == (0, [])
+    assert "mean 501.0" in job.output
