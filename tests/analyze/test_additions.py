@@ -19,5 +19,5 @@ def test_no_addition_convicts_a_sound_host_or_loses_a_culprit(tmp_path, kind):
             assert verdict.outcome != "attributed" or set(verdict.hosts) <= job.culprits, case
             assert verdict.claim != "fault" or job.is_broken, case
             assert verdict.outcome != "ambiguous" or job.culprits <= set(verdict.hosts), case
-            if plain.culprits <= set(before.hosts):
+            if plain.culprits <= {*before.hosts, *(each.host for each in before.leads)}:
                 assert job.culprits <= {*verdict.hosts, *(x.host for x in verdict.leads)}, case

@@ -676,3 +676,9 @@ def test_a_host_that_dates_no_step_is_timed_by_the_jobs(tmp_path, at, outcome):
 def test_a_culprit_that_left_no_trace_is_missed_and_no_other_is_blamed(tmp_path):
     """The second host's GPU has hung too, with no record."""
     assert judged(tmp_path, logs({2: dies("KeyError: 1")})) == ("attributed", (BROKEN,))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_waiter_that_soon_gives_up_with_no_word_of_its_wait_is_not_named(tmp_path):
+    gave_up = ends_at("09:00:50", 1, *raised("RuntimeError: cannot go on", 2))
+    assert judged(tmp_path, logs({1: gave_up}, lost_a_peer))[0] != "attributed"

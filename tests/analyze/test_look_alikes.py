@@ -61,6 +61,11 @@ def test_a_log_that_just_stops_may_have_been_cut(tmp_path, stepping):
     assert "cut" in verdict.leads[0].why
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_log_that_just_stops_is_no_complete_list_of_candidates(tmp_path):
+    assert judged(tmp_path, logs({1: []}))[0] == "unattributed"
+
+
 def test_a_log_that_was_cut_is_not_named_beside_a_fault(tmp_path):
     verdict = analyze(saved(tmp_path, logs({1: [], 2: dies("KeyError: 1")}))).verdict
     assert (verdict.outcome, verdict.hosts, leads(verdict)) == ("attributed", (BROKEN,), [SOUND])

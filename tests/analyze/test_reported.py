@@ -22,6 +22,8 @@ def test_the_answer_is_an_accepted_one(key):
         assert expected["or_skipped"] in why
         return
     accepted = [(each["outcome"], set(each["hosts"])) for each in expected["acceptable"]]
-    is_led = shown(verdict) == ("lead", (expected.get("or_first_lead"),))
-    assert is_led or (verdict.outcome, set(verdict.hosts)) in accepted
+    if "first_lead" in expected:
+        assert shown(verdict) == ("lead", (expected["first_lead"],))
+    else:
+        assert (verdict.outcome, set(verdict.hosts)) in accepted
     assert {each.host for each in verdict.cleared}.isdisjoint(expected.get("never_clear", ()))

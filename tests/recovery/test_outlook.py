@@ -135,6 +135,15 @@ def test_a_second_stir_counts_for_as_long_as_its_rank_does_unless_one_has_stoppe
         assert job.run(2, "stuck", root, "stuck")[-1] == "stalled"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_stuck_ranks_that_stir_twice_and_tell_no_steps_are_not_training(job):
+    job.run(5, *STEPS)
+    for _ in range(2):
+        job.run(5, "stuck", "stuck", "stuck")
+        job.run(0.6, "moves", "stuck", "stuck")
+    assert "training" not in job.run(1.5, "waits", "stuck", "stuck")
+
+
 @pytest.mark.parametrize(("root", "says"), [("hung", "stalled"), (None, "unheard")])
 def test_ranks_that_are_used_to_long_waits_hide_no_stall(job, root, says):
     job.run(5, *STEPS)

@@ -6,7 +6,7 @@ With --control, its twin in controls/ is run, which leaves the trigger out.
 Beside `acceptable` and `never_blame`, an expect.json may have:
 
     never_clear   hosts that must not be listed under "Not to blame"
-    or_first_lead a host: an answer that names nobody is right too, if that is its first lead
+    first_lead    a host: the only right answer names nobody, and has that as its first lead
     or_skipped    words: any answer that names nobody is right too, if a file is skipped with them
 """
 
@@ -39,8 +39,9 @@ def wrong_with(folder):
     said = f"{outcome} {hosts}: {got['summary']}"
     if words and not hosts and words in json.dumps([got["skipped"], got["notes"]]):
         return "", said
-    if not hosts and [x["host"] for x in got["leads"][:1]] == [expect.get("or_first_lead")]:
-        return "", said
+    if lead := expect.get("first_lead"):
+        is_led = not hosts and [x["host"] for x in got["leads"][:1]] == [lead]
+        return ("" if is_led else f"does not give {lead} as a mere lead, and the first"), said
     if outcome == "attributed" and (blamed := set(hosts) & set(expect["never_blame"])):
         return f"blames {', '.join(sorted(blamed))}", said
     if cleared := {each["host"] for each in got["cleared"]} & set(expect.get("never_clear", [])):
