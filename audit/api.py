@@ -173,10 +173,9 @@ class Api:
         return [number for number, _ in costs]
 
     def verdicts_read(self, host: str | None = None) -> int:
-        """In all, or those that name a host or give it as a lead."""
+        """In all, or those that name a host."""
         verdicts = [each["verdict"] for each in list(self._records.values()) if "verdict" in each]
-        told = ([*v["hosts"], *(lead["host"] for lead in v.get("leads", ()))] for v in verdicts)
-        return sum(host is None or host in hosts for hosts in told)
+        return sum(host is None or host in verdict["hosts"] for verdict in verdicts)
 
     def read_incident(self, node: str, number: int) -> tuple[bytes, bytes] | None:
         """Notes the verdict and the plan, and returns the verdict and its bundle."""

@@ -35,12 +35,6 @@ def _has_a_cause(record: Record, plan: dict) -> bool:
     )
 
 
-def _is_hidden_lead(fault: Note, verdict: dict) -> bool:
-    """A host that is frozen while another is named looks like one whose agent alone has stalled."""
-    leads = [lead["host"] for lead in verdict.get("leads", ())]
-    return fault["what"] in STALLS[1:] and bool(verdict.get("hosts")) and fault["target"] in leads
-
-
 def _answered_s(record: Record, fault: Note) -> float | None:
     """When a verdict named the fault's host, or its rank was ended for another cause.
 
@@ -52,7 +46,6 @@ def _answered_s(record: Record, fault: Note) -> float | None:
     for entry in record.entries:
         named = fault["target"] in entry.record.get("verdict", {}).get("hosts", ())
         named |= is_a_note and fault["target"] in entry.record.get("noted", ())
-        named |= _is_hidden_lead(fault, entry.record.get("verdict", {}))
         replaced = stops and entry.plan and entry.plan["epoch"] > fault["generation"]
         replaced = replaced and _has_a_cause(record, entry.plan)
         if (named and entry.at_s > fault["at_s"]) or (

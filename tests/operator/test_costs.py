@@ -233,3 +233,9 @@ def test_the_hosts_of_an_ambiguous_verdict_share_its_cost():
     report, _ = shown_and_seen(*CASES["dead path"])
     assert len(report.offenders) == 2
     assert sum(each.lost_s for each in report.offenders) == pytest.approx(report.lost_s, abs=0.01)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_the_margin_of_a_hang_in_uneven_steps_is_under_five_seconds():
+    report, _ = shown_and_seen(*CASES["hang"], seed=1, uneven=0.3)
+    assert report.margin_s < 5

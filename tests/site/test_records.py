@@ -27,6 +27,7 @@ def test_a_fatal_error_counts_behind_any_amount_of_output(start):
     # On a busy machine the flood takes so long that it first gets a provisional verdict.
     *sooner, incident = site.incidents()
     assert [each["hosts"] for each in sooner] in ([], [["h1"]])
+    assert not sooner or site.ask("/v1/incidents/1/verdict").json()["provisional"]
     assert (incident["hosts"], incident["claim"]) == (["h1"], "origin")
     assert "fatal hardware error (ecc_uncorrectable)" in incident["summary"]
     site.until("h1 is diagnosed", lambda: "diagnosing h1" in site.command("history"))

@@ -39,6 +39,14 @@ def test_a_dead_path_that_no_probe_or_counter_shows_has_both_ends_named(probes_p
     assert answers(scenario)[0] == ("ambiguous", "h0", "h1")
 
 
+@known_issue
+def test_so_has_one_in_a_collective_of_three_hosts(probes_pass, monkeypatch):
+    monkeypatch.setattr(Traffic, "look", lambda *_: None)
+    job = {"tp": 3, "pp": 1, "dp": 1, "ranks_per_host": 1}
+    scenario = scene(fault("path_blackhole", "h0", "h1", one_way=True), job=job)
+    assert {"ambiguous", "h0", "h1"} <= {*answers(scenario)[0]}
+
+
 def bad_adapter(peers, for_s):
     paths = (fault("path_blackhole", h, "h1", id=h, at_s=5.0, for_s=for_s) for h in peers)
     job, timing = {"tp": 1, "pp": 1, "dp": 3}, REAL | {"step_s": 1.0}
@@ -75,7 +83,7 @@ def exception_beside_a_blind_twin():
 
 def test_an_exception_whose_only_twin_is_blind_may_be_the_jobs():
     first = exception_beside_a_blind_twin()
-    assert first.outcome == "unattributed" and first.after_s <= 50.1  # the stall limit
+    assert first.outcome == "unattributed" and 50 <= first.after_s <= 50.1  # the stall limit
 
 
 def test_a_hang_among_blind_hosts_gets_a_verdict_in_time_that_names_nobody():

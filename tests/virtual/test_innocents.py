@@ -53,6 +53,12 @@ def test_a_blind_host_at_half_speed_in_long_passes_is_not_named(pp, dp):
     }
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+@pytest.mark.parametrize(("pp", "dp"), [(1, 4), (2, 2)])
+def test_nor_does_it_get_any_verdict(pp, dp):
+    assert blind_at_half_speed(pp, dp).verdicts == []
+
+
 def outvoted():
     faults = (fault("collective_mismatch", host, id=host, on="launch") for host in ("h0", "h1"))
     job = {"tp": 1, "pp": 1, "dp": 3, "elastic": False, "spares": 6}

@@ -42,12 +42,8 @@ def seen_by_agents(scenario, over=None):
 
 
 def true_answers(played):
-    """None blames a host that held nobody up, suspects only such hosts, or calls one broken."""
-    slow = {
-        h for hit in played.faults.values() if hit.fault.kind == "straggler" for h in hit.targets
-    }
-    wrong = (hosts for judged in played.judgements for _, hosts in wrongly_named(played, judged))
-    assert {host for hosts in wrong for host in hosts} <= slow
+    """None blames a sound host, suspects only sound ones, or calls one broken."""
+    assert not [each for judged in played.judgements for each in wrongly_named(played, judged)]
     assert not list(no_sound_host_is_convicted(played))
     verdicts = [(each.verdict.outcome, *sorted(each.verdict.hosts)) for each in played.judgements]
     return verdicts, [(plan.scope, plan.replicas, plan.moves) for _, plan in played.plans]
@@ -153,7 +149,13 @@ def look_alike(shared, one, other, tables, over=None):
     assert ours == theirs
 
 
-@pytest.mark.parametrize("name", PAIRS)
+SLOW_AND_BLIND = "a blind host runs at half speed, or hangs"
+IS_NAMED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the slow one is named")
+
+
+@pytest.mark.parametrize(
+    "name", [pytest.param(name, marks=[IS_NAMED] * (name == SLOW_AND_BLIND)) for name in PAIRS]
+)
 def test_no_agent_sees_a_difference_within_a_minute(name):
     look_alike(*PAIRS[name])
 
@@ -163,6 +165,15 @@ def test_nor_between_a_suspended_host_and_a_stalled_agent(name, monkeypatch):
     stall_agents(monkeypatch)
     monkeypatch.setattr(Physics, "kernel_runs", lambda *_: True)
     look_alike(*SUSPENDED[name])
+
+
+def test_coordinators_that_return_after_two_hosts_were_suspended_name_nobody(monkeypatch):
+    stall_agents(monkeypatch)
+    monkeypatch.setattr(Physics, "kernel_runs", lambda *_: True)
+    (crash,), *runs, tables = next(v for k, v in SUSPENDED.items() if k.startswith("two hosts"))
+    scenarios = (scene(crash | {"for_s": 14}, *own, **tables) for own in runs)
+    (_, ours), (_, theirs) = map(seen_by_agents, scenarios)
+    assert ours == theirs and ours[0] == [("unattributed",)]
 
 
 @pytest.mark.usefixtures("probes_pass")
@@ -210,12 +221,14 @@ def test_nor_between_a_dead_port_with_no_counters_and_an_unused_one_beside_a_cut
 
 def test_nor_between_a_spare_that_is_cut_off_just_before_its_plan_and_just_after():
     """Its next heartbeat is not yet due. Each fault gets a plan, and the cut a true verdict."""
-    cuts = (fault("switch_down", "spare0", at_s=at_s) for at_s in (2.99, 3.2))
+    cuts = (fault("switch_down", "spare0", at_s=at_s) for at_s in (2.9, 2.99, 3.2))
     scenarios = [
         scene(cut, fault("gpu_fatal", "h1", at_s=3.0), job=FLAT | {"dp": 3}) for cut in cuts
     ]
-    before, after = (true_answers(Run(each, play(each).observer.history)) for each in scenarios)
-    assert before == after
+    sooner, before, after = (
+        true_answers(Run(each, play(each).observer.history)) for each in scenarios
+    )
+    assert sooner == before == after
     assert before[0] == [("attributed", "h1"), ("attributed", "spare0")] and len(before[1]) == 2
 
 

@@ -11,7 +11,7 @@ fetched it, and elsewhere the verdict now says only what holds for every story.
 | A stuck mount named nobody | A file that no host can read leaves the same wait | The host's own agent and three others look the path up. Asking only the others was our first idea, but they can also look up a file that is merely locked |
 | A rank whose checkpoint child had died named nobody | Any pipe counted as a file | A pipe of which only the rank holds an end is its own wait |
 | A returning switch got "the job has been held up for 68 s" | A connection in back-off was a lead of that age, and dated the stall of hosts that trained | No stall is older than its suspects' last move |
-| A frozen host went unmentioned beside a hang | A starved agent leaves the same evidence | Every verdict lists such hosts as leads |
+| A frozen host went unmentioned beside a hang | Its agent may only have been starved | Every verdict lists such hosts as leads. It is still not named |
 | A kill and an Xid on one host gave two unrelated verdicts | The record was on its way as the first was given | The second refines the first |
 | With a 10 s time-out, the last rank out of `init_process_group` was named while name servers were silent | It was stuck in an operation that its peers had finished | That operation gets 50 s |
 | A first pass of 55 s on the device got every host named | Each was stuck in its own group's operation, and no rule compared the groups | Separate groups that are all in the same operation are one cause |

@@ -1,5 +1,5 @@
 """An unchanged job (dp 4), default timing. Every process of h3 is frozen, and 1 s later h2's rank and agent are (its stand-in speaks).
-h3 must be named in 60 s, or be a lead of h2's verdict: with its agent alone stalled, the evidence is the same. --restart: the coordinator restarts 17 s in. --control: h2 is left alone."""
+h3 needs a verdict in 60 s. --restart: the coordinator restarts 17 s in. --control: h2 is left alone."""
 
 import sys
 import time
@@ -20,14 +20,8 @@ def scenario(s, control):
     if "--restart" in sys.argv:
         s.kill("c0")
         s.start("c0")
-
-    def is_told():
-        verdicts = [each["verdict"] for each in s.records("Ruling")]
-        leads = [x["host"] for v in verdicts if "h2" in v["hosts"] for x in v["leads"]]
-        return "h3" in s.named() + leads
-
-    until(is_told, 62)
-    return not is_told(), f"{[r['verdict']['summary'] for r in s.records('Ruling')]}"
+    until(lambda: "h3" in s.named(), 62)
+    return "h3" not in s.named(), f"{[r['verdict']['summary'] for r in s.records('Ruling')]}"
 
 
 main(scenario, limit_s=150)
