@@ -2,16 +2,20 @@
 
 The coordinators are cut off while the ranks load. The job saves steps 20, 40 and 60. h0, which writes them, loses power,
 and 12 s later so does h1. 5 s later the coordinators are back. --control: they are cut off just after the first step.
-Only the job's file can tell them of the folder.
+Only the job's file can tell them of the folder. --unnamed: it does not. Those files could then be from after the plan,
+so the job must start again from step 0, and leave them as they are.
 """
 
+import sys
 import time
 
 from lab import main, now, until
 
 
 def scenario(s, control):
-    s.build(n=3, dp=2, pp=1, spares=2, timeout=30, job=f'checkpoints = "{s.root}/ckpt"')
+    is_unnamed = "--unnamed" in sys.argv
+    job = "" if is_unnamed else f'checkpoints = "{s.root}/ckpt"'
+    s.build(n=3, dp=2, pp=1, spares=2, timeout=30, job=job)
     s.order("all", "await", path=str(s.root / "go"), when="join", new=True)
     s.up(wait=False)
     s.need(until(lambda: len(s.journal("start")) == 2, 60), "no ranks")
@@ -25,16 +29,19 @@ def scenario(s, control):
     time.sleep(12)
     s.power_off("h1")
     time.sleep(5)
-    saved = sorted(
-        int(f.parent.name[5:]) for f in (s.root / "ckpt").glob("lineage-*/step-*/shard-0")
-    )
+    shards = {f: f.read_bytes() for f in (s.root / "ckpt").glob("lineage-*/step-*/shard-0")}
+    saved = sorted(int(f.parent.name[5:]) for f in shards)
     t = now()
     s.heal("cs")
     first = (
         s.need(until(lambda: s.journal("step", t), 200, 1), "the job did not train again")[0]["n"]
         - 1
     )
-    return first < saved[-1], f"the folder had steps {saved}; the job went on from step {first}"
+    seen = f"the folder had steps {saved}; the job went on from step {first}"
+    if is_unnamed and not control:
+        are_whole = all(f.exists() and f.read_bytes() == data for f, data in shards.items())
+        return first != 0 or not are_whole, f"{seen}; those files are whole: {are_whole}"
+    return first < saved[-1], seen
 
 
 main(scenario, limit_s=450)
