@@ -340,7 +340,8 @@ def test_a_restart_for_too_few_replicas_loads_what_the_survivor_held(is_evicted)
     assert (plan.escalation, plan.restore and plan.restore.step) == ("below_min_replicas", 30)
 
 
-def test_another_survivor_is_asked_if_the_first_is_suspended_in_its_save():
+@pytest.mark.parametrize("trouble", ["suspended", "silent", "no room"])
+def test_another_survivor_is_asked_if_the_first_cannot_end_its_save(trouble):
     site = Site.training()
     site.stop()
     site.start(min_replicas=3)
@@ -349,11 +350,14 @@ def test_another_survivor_is_asked_if_the_first_is_suspended_in_its_save():
     site._beat = lambda host: replace(Site._beat(site, host), checkpoint=None)
     site.break_gpu("h2")
     assert site.state.view.rescuer == 2
-    late = {2: (Late(4, "suspended", 1.0, 0.1),)}
+    late = {2: (Late(4, "suspended", 1.0, 0.1),)} if trouble == "suspended" else {}
     site._duty = lambda r, broken: replace(Site._duty(site, r, broken), late=late.get(r, ()))
-    site.wait(1)
-    del site._beat
-    site.wait(2)
+    failure = "the disk is full" * (trouble == "no room")
+    fails = {"checkpoint": None, "checkpoint_trouble": failure}
+    site._beat = lambda host: replace(Site._beat(site, host), **fails if host > "h3" else {})
+    if trouble == "silent":
+        site.lose_agent("h4")
+    site.wait(6)
     assert [plan.restore and plan.restore.step for plan in site.state.plans] == [30]
 
 

@@ -13,7 +13,7 @@ saving it", the job restarted from step 0, stopped at step 1, and `stop` exited 
 | The survivor waits at a loop's end: a stop, the last save, an epoch's end | It saves there too. Not in the wait after the script's last lines, which may have changed the state |
 | The restart is for `no_root`, or any other reason | Every full restart of a verdict asks a member, if one is held up only by its twins |
 | An ambiguous verdict names every replica, as the two ends of a dead path | If no other is left, one of those saves. Not after a fatal record or wrong numbers |
-| The replica that was asked is suspended in its save | Another is asked. An independent model tester found this one after the rest were fixed |
+| The replica that was asked is suspended, falls silent or fails in its save | Another is asked, if one is free of all that. An independent model tester found the first two after the rest were fixed |
 | A rank asked for the restart | So does that. No verdict holds the request open, so the record says `for_script` |
 | The highest replica was asked, though it was the one that waited for a file | Those that wait only across replicas are asked first |
 | A stop gave the save only as long as the unsaved steps had taken, and none for under a second of them | A stop repeats no work, so it waits for the time-out, and up to 10 minutes while the save goes on |
