@@ -55,7 +55,7 @@ class Loop:
         self.has_left = False
         self.opened = firstfault.torch.Counts(epoch=None)
         own = [self.source, *[self.opened] * recipe.opens_files] if self.source is not None else []
-        job.track(*self.parts.tracked(), own=own, ignore=["loop.gradients"])  # for the journal
+        job.track(*self.parts.tracked(), own=own)
         self.parts.model.register_state_dict_pre_hook(lambda *_: self.suffer("in a copy"))
         self.parts.model.register_load_state_dict_post_hook(lambda *_: self.suffer("in a load"))
         if not recipe.reduces_by_hand:

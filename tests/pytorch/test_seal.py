@@ -66,6 +66,9 @@ class Process:
             course.step += 1
         self.seal.end_loop(course)
 
+    def next_loop(self):
+        self.seal.begin_loop(self.course, is_joining=False)
+
     def reduce(self):
         if refusal := self.seal.lacks():
             raise refusal
@@ -77,6 +80,7 @@ class Process:
 class Hidden:
     def __init__(self, process):
         self.track, self.steps, self.reduce = process.track, process.steps, process.reduce
+        self.next_loop = process.next_loop
 
 
 @pytest.fixture(autouse=True)
@@ -172,6 +176,15 @@ def test_a_copy_of_the_weights_from_after_track_must_be_the_jobs():
     Process(tracked=lines.format(0, 1), course=first.saved())
     with pytest.raises(RefusalError, match="lacks `start` as"):
         Process(tracked=lines.format(1, 0), course=first.saved())
+
+
+def test_an_attribute_that_an_earlier_loop_bound_first_is_not_owed():
+    script = {
+        "tracked": dedent(TRAINER.format("pass")),
+        "read": "trainer.latest = model.weight.data + 1",
+    }
+    script["after"] = "if n == 11: process.next_loop()"
+    assert Process(**script).course.changed == {}
 
 
 def test_a_variable_that_gets_a_tensor_is_told_in_that_very_step():
