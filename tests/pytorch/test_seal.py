@@ -172,7 +172,7 @@ def test_an_average_that_moves_little_more_than_it_rounds_is_refused_or_told():
 def test_a_copy_of_the_weights_from_after_track_must_be_the_jobs():
     lines = "model.weight.data += {}; start = copy.deepcopy(model); noise = torch.rand(3) + {}"
     first = Process(tracked=lines.format(0, 0))
-    assert first.said == []
+    assert [*map(pasted, first.said)] == [["start"]]
     Process(tracked=lines.format(0, 1), course=first.saved())
     with pytest.raises(RefusalError, match="lacks `start` as"):
         Process(tracked=lines.format(1, 0), course=first.saved())
@@ -244,6 +244,13 @@ def test_neither_is_what_a_new_process_can_do_without(kind):
 def test_plain_values_that_change_are_listed_once():
     said = Process(*SOUND["losses"], steps=25).said
     assert said == ["untracked, and so to start afresh in a new process: `losses`, `total`"]
+
+
+def test_so_is_a_tensor_of_one_element_and_no_new_process_is_refused_for_it():
+    script = "mean = torch.zeros(1)", "mean.lerp_(w[0, :1], 0.1)"
+    first = Process(*script)
+    assert first.said == ["untracked, and so to start afresh in a new process: `mean`"]
+    Process(*script, course=first.saved())
 
 
 def test_the_replica_that_has_kept_them_longest_leads():

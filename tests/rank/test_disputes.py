@@ -177,6 +177,14 @@ def test_a_process_that_joins_between_two_loops_with_other_numbers_leaves_the_lo
     assert job.train() == {0: 1.0, 1: 1.5} and job.memory.unverified and not job.losers
 
 
+def test_a_new_process_with_other_numbers_trains_on_in_an_unverified_loop():
+    job = Job(3, lambda by, *_: 1 + by / 2, calibrates=False)
+    job.train()
+    job.new, job.compute = {1}, lambda by, *_: 1 + by**2 / 4
+    assert job.train() == {0: 1.0, 1: 1.25, 2: 2.0}
+    assert job.memory.unverified and not job.losers and outcomes(job) == {}
+
+
 @pytest.mark.parametrize(("replicas", "error"), [(1, 1e3), (3, 1.05)], ids=["alone", "small"])
 def test_an_error_that_no_twin_repeats_leaves_the_very_evidence_of_an_odd_batch(replicas, error):
     faulty, odd = Job(3, broken(error, 0)), Job(3, lambda _, of, __: error if of == 0 else 1.0)
