@@ -1,5 +1,7 @@
 """Healthy scripts that must finish, and broken ones on which `firstfault run` must not idle."""
 
+import os
+import signal
 import textwrap
 
 import pytest
@@ -106,8 +108,11 @@ def test_a_slow_save_gets_a_verdict_that_closes_as_resumed(start, tmp_path):
     job = start(
         """
         train(5)
-        if rank == 1:
-            wait_for("saved")
+        if rank == 1:  # in one long call, since a rank that polls is only a lead
+            import pathlib, signal
+            signal.signal(signal.SIGUSR2, lambda *_: None)
+            pathlib.Path(__file__).with_name("saver").write_text(str(os.getpid()))
+            signal.pause()
         train(5)
         wait_for("enough")
         """,
@@ -115,7 +120,7 @@ def test_a_slow_save_gets_a_verdict_that_closes_as_resumed(start, tmp_path):
     )
 
     assert "attributed node1:" in until(lambda: job.told("Verdict"))[0]
-    (tmp_path / "saved").touch()
+    os.kill(int((tmp_path / "saver").read_text()), signal.SIGUSR2)
     until(lambda: job.told("incident 1 closed as resumed"))
     (tmp_path / "enough").touch()
 
