@@ -1,6 +1,7 @@
 """Fatal records, evictions and removals that stop no rank, but keep a host from any new place."""
 
 import random
+import time
 import uuid
 from typing import Any
 
@@ -54,8 +55,10 @@ def remove_a_spare(world: World, rng: random.Random) -> None:
 
 
 def post_fatal(world: World, rng: random.Random, host: str) -> None:
+    """With an uptime, as dmesg gives it. A line with none may be a repeat of a released fault."""
     post_id, api = uuid.uuid4().hex, world.api
+    line = f"[{time.monotonic():12.6f}] {FATAL}"
     world.wait(
         "a fatal record to be acknowledged",
-        lambda: api.post_lines(rng.choice(api.nodes), post_id, host, [FATAL]) == 200,
+        lambda: api.post_lines(rng.choice(api.nodes), post_id, host, [line]) == 200,
     )
