@@ -23,6 +23,7 @@ guesses. An entry describes the code as it was when the entry was written, so it
 - [An origin is not a fault](origin-and-fault.md)
 - [One clock for each stall](one-clock-for-each-stall.md)
 - [A starved machine named sound hosts](a-starved-machine.md)
+- [Provisional verdicts, and one deadline](early-verdicts.md)
 
 ## Plans, sitting out and the pool
 
@@ -39,6 +40,8 @@ guesses. An entry describes the code as it was when the entry was written, so it
 - [One state for each replica](a-replicas-states.md)
 - [Convict by test](convict-by-test.md)
 - [Derive what a host is owed](derive-what-a-host-is-owed.md)
+- [A flapping switch, and a broken host that nobody set aside](who-went-with-it.md)
+- [Evidence that cannot be dated](evidence-with-no-date.md)
 
 ## The step and PyTorch
 
@@ -59,6 +62,12 @@ guesses. An entry describes the code as it was when the entry was written, so it
 - [A rehearsal](a-rehearsal.md)
 - [A count is not a place](a-count-is-not-a-place.md)
 - [Telling rounding and a script's own draws from a broken host](rounding-is-not-a-fault.md)
+- [The same global batch, whoever is away](the-same-global-batch.md)
+- [One seal in place of the detectors of untracked state](one-seal.md)
+- [A phase opens as it first did](a-phase-opens-as-it-first-did.md)
+- [State is loaded once](state-is-loaded-once.md)
+- [A host tests itself, and a comparison convicts nobody](a-host-tests-itself.md)
+- [The first run on a GPU](the-first-run-on-a-gpu.md)
 
 ## The host and the launcher
 
@@ -71,6 +80,10 @@ guesses. An entry describes the code as it was when the entry was written, so it
 - [When `run` gives up](when-run-gives-up.md)
 - [Addresses are kept, and names are looked up beforehand](addresses-are-kept.md)
 - [Asking the kernel, where the agent used to guess](asking-the-kernel.md)
+- [What only an earlier process knew](greeting-an-agent.md)
+- [An agent above its job](an-agent-above-its-job.md)
+- [The kernel confines a rehearsal](the-kernel-confines-a-rehearsal.md)
+- [An elastic job whose script never joins](an-elastic-job-with-no-join.md)
 
 ## The ledger and the evidence store
 
@@ -101,6 +114,9 @@ guesses. An entry describes the code as it was when the entry was written, so it
 - [Records that never convict](records-that-never-convict.md)
 - [Dating errors by a clock that was set](clocks-that-are-set.md)
 - [Alarms: telling somebody when no host is to blame](alarms.md)
+- [Weak evidence in collected logs gives a lead](leads-from-logs.md)
+- [Reading other programs' words from their source](other-programs-words.md)
+- [Lost time with no verdict](lost-time-with-no-verdict.md)
 
 ## Testing
 

@@ -548,6 +548,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [Old faults could keep a host's new one out](recovery/spent-faults-that-filled-a-hosts-room.md)
 - [`status` went back to `unheard` for a moment](recovery/status-went-back-to-unheard.md)
 - [Survivors that were too few to train on lost their steps](recovery/survivors-could-not-save.md)
+- [Survivors held steps, and the job went back past them](recovery/survivors-that-were-not-asked-or-could-not-answer.md)
 - [The audit expected to hear of a rank that a plan had ended](recovery/the-audit-heard-a-replaced-rank.md)
 - [An unchanged script inherited the last job's checkpoint, and was held for unrelated faults](recovery/the-next-job-inherited-a-checkpoint.md)
 - [A restart for too few replicas rolled back past one that sat out](recovery/too-few-replicas-and-no-rescue.md)
@@ -986,6 +987,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [An unused port convicted a host that nobody had probed yet](verdicts/an-unused-port-that-nobody-had-probed.md)
 - [An upload in a thread or a child was taken for a hang](verdicts/an-upload-was-dormant.md)
 - [Checks that had been eased](verdicts/checks-that-had-been-eased.md)
+- [Verdicts that said more, or less, than the evidence](verdicts/claims-beyond-the-evidence.md)
 - [One adapter that dropped the job's traffic restarted sound replicas](verdicts/dead-paths-that-meet.md)
 - [When every host had a port down, all were named for one dead link](verdicts/every-host-has-a-port-down.md)
 - [Every replica stood still for one adapter that dropped the job's traffic](verdicts/every-replica-waited-for-one-adapter.md)
