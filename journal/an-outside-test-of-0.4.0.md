@@ -12,7 +12,7 @@ clients did, and a separate script judged the record. Nothing ran on a GPU.
 | A script trains as plain loops do, or is refused with a remedy | 41 scripts, through a kill, a full restart or a rerun, or with no fault. Five that were refused also ran on 0.3.0 | Finds 1 to 5 |
 | No step that a live replica holds is lost | 9 stops and 10 saves before a restart, whose writer or its twins were killed, frozen or switched off, once with a coordinator; 3 last saves | Find 6. No stop or last save lost a step |
 | A dead host or port is named in about 6 s, and a hang in 15 s. A flap costs nothing | 19 cuts, dead ports and pauses of 16 to 24 s, with three coordinators | Hosts and ports took 3.4 to 4.3 s, and once 7.7 s. A suspended rank took 10.1 and 10.3 s. There was no plan, strike or `Lasted`, and no sound host was named. Find 7 |
-| The [five promises](../docs/promises.md) | The audit, on fresh seeds: `plain` with 165 failures (90417), and `long-time-out` with 110 (55231) | 2 violations of one cause in the first, which is find 8. None in the second |
+| The [five promises](../docs/promises.md) | The audit, on fresh seeds: `plain` with 165 failures (90417), and `long-time-out` with 111 (55231) | 2 violations of one cause in the first, which is find 8. None in the second, nor in the first seed's 169 failures on the last code, once the audit dated its lines |
 | A rehearsal changes no real file | 13 kinds of write, among them SQLite, a memory map, a child's and one through a link; as root | No file changed |
 | `analyze` reads files as people save them | 5 failures of real torchrun on three nodes, each saved in 9 forms | All 45 verdicts were true. A dead or hung host is `ambiguous` from a file of its own, which may have been cut, and `attributed` from a shared one |
 
