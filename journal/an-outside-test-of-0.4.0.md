@@ -27,7 +27,7 @@ clients did, and a separate script judged the record. Nothing ran on a GPU.
 | 5 | `self.end = job.step + 10; job.steps(self.end)` was refused as a carried total, and so was an unrelated number that equalled a total | It still is, and `ignore=` is now a remedy |
 | 6 | The replica that was asked to save before a restart was frozen, or lost power. A third held the same step, and was never asked. 45 and 42 steps were lost | Fixed; both then lost none |
 | 7 | A dead port had no verdict in 22 s, in 2 of the 4 tries that set it down on its host | Fixed; the same run then took 4.3 s |
-| 8 | A monitor posted a second fatal line with no date, after the host's release. The host was only diagnosed, where 0.3.0's manual convicts it | Not fixed. The promise was narrowed, and the audit now dates its lines, so it checks no undated post |
+| 8 | A monitor posted a second fatal line with no date, after the host's release. The host was only diagnosed, where 0.3.0's manual convicts it | Not fixed. The promise was narrowed, and the audit now dates a host's later faults |
 
 ## Wrong guesses
 
