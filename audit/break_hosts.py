@@ -81,6 +81,9 @@ def _episode(world: World, rng: random.Random, recurs: bool) -> None:
         f"the job to be whole, with no host aside, after faults on {hit}",
         lambda: _release(world) and world.job_is_whole(),
     )
+    if not world.short:  # with a generator of its own, so that it changes no other draw
+        records.repeat_a_released_line(world, random.Random(len(hit)))
+        world.wait("a repeated line's host to be tested", lambda: _release(world))
     world.history.note("whole")
 
 
@@ -155,7 +158,7 @@ def _strike(world: World, rng: random.Random, hit: list[str]) -> Callable[[], No
     if how == "rank hung":
         return _hang(world, rank)
     if how == "gpu fatal":
-        world.cluster.log(rank.host, [records.FATAL])
+        records.log_fatal(world, rank.host)
     if how != "fatal record from a monitor":
         rank.send(signal.SIGKILL)
     else:

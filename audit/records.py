@@ -39,7 +39,7 @@ def bar_a_spare(world: World, rng: random.Random) -> None:
     else:
         world.idle_fault(f"fatal record on a spare, {how}", host)
         if how == "logged":
-            world.cluster.log(host, [FATAL])
+            log_fatal(world, host)
         else:
             post_fatal(world, rng, host)
     world.wait(f"{host} to be set aside", lambda: host in [row["host"] for row in hosts("aside")])
@@ -54,10 +54,28 @@ def remove_a_spare(world: World, rng: random.Random) -> None:
         world.api.act("remove-spares", hosts=[host])
 
 
+def repeat_a_released_line(world: World, rng: random.Random) -> None:
+    """A monitor sends an idle host's undated line again. It may be a second fault, or none."""
+    ready = (world.api.current("/v1/status") or {}).get("ready_spares", [])
+    if hosts := sorted(world.had_fatal.intersection(ready)):
+        world.history.note("repeat", host=hosts[0])
+        _post(world, rng, hosts[0], FATAL)
+
+
+def log_fatal(world: World, host: str) -> None:
+    world.had_fatal.add(host)
+    world.cluster.log(host, [FATAL])
+
+
 def post_fatal(world: World, rng: random.Random, host: str) -> None:
-    """With an uptime, as dmesg gives it. A line with none may be a repeat of a released fault."""
+    """A host's later faults have an uptime, since only that tells them from a repeat."""
+    uptime = f"[{time.monotonic():12.6f}] " * (host in world.had_fatal)
+    world.had_fatal.add(host)
+    _post(world, rng, host, uptime + FATAL)
+
+
+def _post(world: World, rng: random.Random, host: str, line: str) -> None:
     post_id, api = uuid.uuid4().hex, world.api
-    line = f"[{time.monotonic():12.6f}] {FATAL}"
     world.wait(
         "a fatal record to be acknowledged",
         lambda: api.post_lines(rng.choice(api.nodes), post_id, host, [line]) == 200,

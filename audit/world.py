@@ -41,6 +41,7 @@ class World:
         self.agent_locks = {host: threading.Lock() for host in self.cluster.hosts}
         # Hosts that are not to be released yet.
         self.barred: set[str] = set()
+        self.had_fatal: set[str] = set()  # the undated line, logged or posted
         self.removed: set[str] = set()  # from the pool, for one episode
         self._goal = failures
         self._failures: list[str] = []

@@ -39,6 +39,7 @@ CHECKS: tuple[Callable[[Record], Iterator[str]], ...] = (
     plans.escalation,
     plans.places,
     plans.barred,
+    plans.repeats,
     plans.removals,
     plans.restores,
     plans.paused,
@@ -90,6 +91,7 @@ def counts(notes: list[Note]) -> collections.Counter[str]:
         total["bare majorities: restarts"] += len(note["restarts_s"])
         within = [e for e in record.rulings if note["restarts_s"][0] < e.at_s < note["at_s"]]
         total["bare majorities: verdicts after a restart"] += len(within)
+    total["undated lines repeated"] = len(record.of("repeat"))
     total["spares barred"] = len(record.of("barred"))
     total["spares removed"] = len(record.typed("RemoveSpares"))
     total["follow-ups"] = len(record.typed("FollowUp"))

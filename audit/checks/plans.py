@@ -149,6 +149,28 @@ def barred(record: Record) -> Iterator[str]:
         yield f"the fatal record of {fault['target']} at {fault['at_s']:.3f} never set it aside"
 
 
+def repeats(record: Record) -> Iterator[str]:
+    """A released host whose undated line comes again gets no place until it passes a diagnosis.
+
+    One test answers a line that keeps coming, until the host's next release.
+    """
+    for note in record.of("repeat"):
+        host, is_answered, is_fenced = note["host"], False, False
+        for entry in record.entries:
+            made, is_later = entry.record, entry.at_s > note["at_s"]
+            is_its = made["type"] in ("Release", "QueueDiagnosis") and host in made["hosts"]
+            if made["type"] == "Release" and is_its and not is_later:
+                is_answered = False
+            elif made["type"] == "QueueDiagnosis" and is_its and made.get("fenced"):
+                is_answered, is_fenced = True, is_later
+            elif made["type"] == "Diagnosed" and host in made["conclusions"]:
+                is_fenced &= made["conclusions"][host]["outcome"] != "passed"
+            if is_fenced and host in entry.after and host not in entry.before:
+                yield f"slot {entry.slot} gives a place to {host}, which has passed no diagnosis"
+        if not is_answered:
+            yield f"the line that {host} repeated at {note['at_s']:.3f} never fenced it"
+
+
 def removals(record: Record) -> Iterator[str]:
     """A spare that was removed gets no place, and does not rejoin, until an operator adds it."""
     removed: set[str] = set()

@@ -73,6 +73,7 @@ FOLLOWED = {"rule": "recurring_error", "hosts": [], "ranks": [0]}
 SPARE_BLAMED = sound.FINDING | {"hosts": ["spare0"]}
 FIVE_ASIDE = {f"h{n}": {"standing": "quarantined"} for n in range(5)}
 OLD_RANK = {"host": "h0", "rank": 0, "generation": 0}
+REPEAT = {"kind": "repeat", "host": "spare0", "at_s": 0.0}
 SECOND_ANSWER = {"scope": "partial", "trigger": "failure", "incidents": [1]}
 LIES = {
     "durability: lost": lambda d: d.last("stored")["events"].pop("h1/a/b3"),
@@ -156,6 +157,11 @@ LIES = {
     "barred: a place to spare0": lambda d: d.record(1, "Evict", hosts=["spare0"]),
     "barred: slot 2": lambda d: d.record(1, "SetAside", aside={}, noted={"spare0": "Xid 79"}),
     "barred: never set it aside": lambda d: d.closes(sound.closing(aside={})),
+    "repeats: never fenced it": lambda d: d.notes.append(REPEAT),
+    "repeats: has passed no diagnosis": lambda d: (
+        d.notes.append(REPEAT),
+        d.record(1, "QueueDiagnosis", hosts=["spare0"], fenced=True),
+    ),
     "removals: held a place": lambda d: d.record(1, "RemoveSpares", hosts=["spare0"]),
     "removals: nobody asked": lambda d: (
         d.record(1, "RemoveSpares", hosts=["spare1"]),
