@@ -24,6 +24,7 @@ The reader ran a few simulated scenarios and pure tests, and no real processes. 
 | The test of added lines skipped incidents whose plain answer had become a lead | Cases were lost in silence, with no line of the guard changed | They are back, and pass |
 | The flood test allowed any earlier verdict on its host | Too wide | That verdict must be provisional |
 | An expected failure for an unverified loop was deleted, and an untracked average grew to two elements | Neither old case had a test left | Both have, and the manual names tensors of one element |
+| Every line that the audit posts got an uptime | Its checks were the same, but it no longer posted an undated line | A host's first is undated again, and must convict. A new check, `repeats`, requires that a repeat fences it |
 | The checker was to overlook a restarted replica when the last two holders disagree | In that seed the joiner is already admitted. It would also excuse a run in which the joiner broke the tie | Not applied. The bug is open |
 
 ## Checks that were kept
@@ -36,7 +37,6 @@ The reader ran a few simulated scenarios and pure tests, and no real processes. 
 | A Slurm node that is set down is named, where nobody was | That is true, since Slurm kills its rank while a twin trains. The test pins it, and that no step is trained again. The manual now says so |
 | `analyze` gives a lead or `ambiguous` where it gave a name, and its score accepts a culprit among the leads | Weak evidence now gives a lead. Nearly every test pins one answer, and an ambiguous verdict without its culprit now fails |
 | An undated fatal line gets a diagnosis, where it convicted or was dropped | Each test pins that, and dated lines still convict. The promise of no place until a release now has that exception |
-| The audit's posted lines have an uptime | Its checks are the same, and a pure test pins the undated repeat. But the audit no longer posts a host's first line with no date |
 | Ambiguous verdicts no longer quarantine a host that passes its tests | A sound host and one that hides its fault leave the same ledger, so only half of that promise could hold. "One more try" now follows an attributed verdict |
 | Promise 4 lists a host that lost its disk among the plans with no root | The plan touches only that host's restart set, or is a marked full restart. It keeps a rank from starting twice |
 | A comparison of numbers claims `origin` | The verifier is stricter: it refuses `fault`, and holds a lone name to the old proof |
@@ -58,6 +58,7 @@ The reader ran a few simulated scenarios and pure tests, and no real processes. 
 | An unchanged script's wrong numbers | Holds now that it has a test. They were never promised |
 | A shared pause; a hang of all twins, most hosts or the only one; blind stages and controls; a port with no counters; a stuck connection; a spare that is cut off at its plan | Hold. The spare's runs compare only answers and plans |
 | A rank that sleeps in one call for the stall limit | Holds. It really stopped, and only `origin` is claimed |
+| A rank that polls a hung device is only a lead, where 0.3.0 named it | Holds by reasoning. Its pair compares two long sleeps, and no pair polls quickly |
 | A log that was rotated away; a host that nobody reaches | Hold |
 | A folder that nobody named; the step in flight; `recover` over a snapshot | Hold. The last two were in the promises already |
 | Two disks of three; Slurm's first node, if the save fails; lines after a missed `break`; untracked plain values | Hold. The manual of 0.3.0 excluded each |
