@@ -120,6 +120,7 @@ guesses. An entry describes the code as it was when the entry was written, so it
 
 ## Testing
 
+- [Checks that changed for 0.4.0, and who read them](checks-that-changed-for-0.4.0.md)
 - [An outside test of 0.4.0](an-outside-test-of-0.4.0.md)
 - [Virtual time, the oracle and the fuzzer](virtual-time.md)
 - [The real-process harness](real-process-harness.md)

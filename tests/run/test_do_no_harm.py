@@ -2,6 +2,8 @@
 
 import os
 import signal
+import sys
+import sysconfig
 import textwrap
 
 import pytest
@@ -140,6 +142,22 @@ def test_a_hang_is_named_at_the_time_out_that_the_script_gave(start):
     )
 
     assert job.wait() == 1
+    assert "attributed node2:" in job.told("Verdict")[0]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a known issue")
+def test_so_is_one_in_a_python_that_imports_no_site(run, tmp_path):
+    text = f"import sys; sys.path.append({sysconfig.get_path('purelib')!r})" + textwrap.dedent("""
+        import datetime, time, torch.distributed as dist
+        dist.init_process_group("gloo")
+        hasty = dist.new_group(timeout=datetime.timedelta(seconds=6))
+        dist.barrier(group=hasty)
+        time.sleep(600 if dist.get_rank() == 2 else 0)
+        dist.barrier(group=hasty)
+        """)
+    job = run("--local-hosts=3", "--no-python", sys.executable, "-S", script(tmp_path, text))
+
+    job.wait()
     assert "attributed node2:" in job.told("Verdict")[0]
 
 
