@@ -134,6 +134,7 @@ guesses. An entry describes the code as it was when the entry was written, so it
 - [Running the tests of real processes side by side](tests-side-by-side.md)
 - [Checks that changed for 0.3.0](checks-that-changed-for-0.3.0.md)
 - [Making CI steady](steady-ci.md)
+- [Starting the longest tests first](longest-tests-first.md)
 - [The transformer tests on crowded cores](transformer-tests-on-crowded-cores.md)
 - [Errors that look like sound jobs](errors-that-look-like-sound-jobs.md)
 - [Second runs of the checks of numbers](second-runs-of-the-checks-of-numbers.md)
