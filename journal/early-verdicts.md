@@ -73,3 +73,20 @@ host in each long start-up, and a lead inside the rules would have started the s
 - A new process has only the site's guess of a step to go by, so with passes of 45 s a sound one was named after 40 s,
   just as its twins ended theirs. Unless its replica has sat out, its control must now have waited as long.
   That was not enough, since a replica also sits out for another that it is tied to. A guess now names nobody early.
+
+## The main job
+
+0.3.0 and f3ab4c89 ran `scenarios/tessellate.toml` in turns on one machine of 32 cores. Times are seconds from the fault.
+
+| Code | Dead GPU | Dead host | Hang | Lost, in all | CPU seconds |
+|---|---|---|---|---|---|
+| 0.3.0 | 0.19 | 48.7 | 49.4 | 20.5 | 8,290 |
+| Early verdicts | 0.15 | 6.3 | 13.6 | 17.9 | 8,186 |
+| 0.3.0, which failed | | 103.2 | 73.8 | 180.5 | 8,934 |
+| Early verdicts | 0.13 | 6.7 | 14.9 | 28.6 | 8,397 |
+| 0.3.0 | 0.21 | 48.6 | 49.3 | 17.9 | 7,981 |
+| Early verdicts | 0.28 | 5.1 | 11.5 | 17.3 | 7,922 |
+
+In the failed run the virtual machine's cores waited 2,734 s for their host, against 15 to 153 s in the others. So it shows the known
+lateness on a starved machine, and says nothing of either version. Plans came 51 to 52 s after a dead host or a hang in every other run, as
+designed. The dead host missed its 6 s twice. Virtual time gives 4.1 s for small jobs, and we have not traced the difference.
