@@ -150,8 +150,7 @@ class Hosts:
         if away := [h for f in ruling.verdict.findings if f.trouble in OUTAGES for h in f.hosts]:
             for host, outage in self.outages.name(dict.fromkeys(away), incident, wall_ns).items():
                 self.standings.excuse(host, outage.incidents)
-        for host in set(away).intersection(ruling.accompanied):
-            self.outages.latest[host].is_shared = True
+        self.outages.share(set(away).intersection(ruling.accompanied))
 
     def close(
         self, closing: Closing, verdict: Verdict, holders: Container[str], wall_ns: int

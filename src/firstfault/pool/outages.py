@@ -45,6 +45,12 @@ class Outages:
             outage.is_shared = True
         return shared
 
+    def share(self, hosts: Iterable[str]) -> None:
+        """These went away as some other host did, which no verdict need name."""
+        for host in hosts:
+            if host in self.latest and not self.latest[host].is_over:
+                self.latest[host].is_shared = True
+
     def end(self, hosts: Iterable[str]) -> None:
         for host in hosts:
             if host in self.latest:
