@@ -90,3 +90,13 @@ host in each long start-up, and a lead inside the rules would have started the s
 In the failed run the virtual machine's cores waited 2,734 s for their host, against 15 to 153 s in the others. So it shows the known
 lateness on a starved machine, and says nothing of either version. Plans came 51 to 52 s after a dead host or a hang in every other run, as
 designed. The dead host missed its 6 s twice. Virtual time gives 4.1 s for small jobs, and we have not traced the difference.
+
+## A shared outage was forgotten
+
+A sample of 186 of the bug scripts that CI leaves out had three failures.
+
+- **core-n3** was a real regression. Whether a host went away with another was noted at its verdict. That now comes after 3 s, and another
+  host's silence counts only from 5 s. So with plans paused, two outages of one switch got a sound host quarantined and drained. The `Lasted`
+  record now notes it again at the stall limit, where the verdict used to be. The script failed before that and passed after.
+- **core-g1** takes any verdict for its bug, and its flap of 6 s now gets a provisional one that closes as `resumed`. It needs replacing.
+- **verdicts-20** fails in the same way on 0.3.0. It wants a slow host quarantined, which by the manual takes a second origin.

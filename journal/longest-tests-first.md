@@ -43,3 +43,8 @@ to the product that its test had not followed, and none from a race.
 
 We took the stages' tails for the main cost. But the real-process tests add up to about four hours of lane time, so in ten lanes no order brings
 them under 20 minutes.
+
+## Result
+
+One run in a fresh clone, on an idle machine, took 36.4 minutes with about 550 more tests: 5.3 for the untimed tests, 27.8 for the one queue,
+and 2.0 for the oldest PyTorch. So the 25 minutes are missed, and what is left is the lanes' width.
