@@ -6,6 +6,7 @@ a healthy host of a real job blamed, a cluster's or a job's file has cautious on
 
 from collections import Counter
 from collections.abc import Iterable, Iterator
+from math import lcm
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -25,9 +26,11 @@ from firstfault.job.spec import (
     Timing,
     slack_for,
 )
+from firstfault.job.topology import Topology
 
 MAX_SECONDS = 7 * 86_400
 MAX_IN_A_ROW = 1000
+MAX_STANDBY = 256
 
 Count = Annotated[int, Field(ge=1, le=MAX_RANKS)]
 Seconds = Annotated[float, Field(gt=0, le=MAX_SECONDS)]
@@ -81,6 +84,7 @@ class ShapeTable(Table):
     ranks_per_host: Count = _JOB.ranks_per_host
     hosts_per_rack: Count | None = _JOB.hosts_per_rack
     min_replicas: Count = _JOB.min_replicas
+    standby: Annotated[int, Field(ge=0, le=MAX_STANDBY)] = _JOB.standby
 
     @property
     def ranks(self) -> int:
@@ -91,9 +95,33 @@ class ShapeTable(Table):
         """How many hosts the job needs."""
         return -(-self.ranks // self.ranks_per_host)
 
+    @property
+    def all_ranks(self) -> int:
+        return self.ranks // self.dp * (self.dp + self.standby)
+
+    @property
+    def standby_hosts(self) -> int:
+        """How many spares the standbys take."""
+        return -(-self.all_ranks // self.ranks_per_host) - self.places
+
+    def standby_problems(self, spares: int, is_elastic: bool) -> Iterator[tuple[str, str]]:
+        if not self.standby:
+            return
+        if not is_elastic:
+            yield "standby", "needs an elastic job, whose script uses firstfault.torch"
+        if spares < self.standby_hosts:
+            need = f"is {self.standby}, which takes {self.standby_hosts} of the spares"
+            yield "standby", f"{need}, but the job has {spares}"
+        if self.standby % (tie := lcm(self.ep, self.shard)):
+            yield "standby", f"is {self.standby}, but ep and shard tie replicas together by {tie}"
+        if self.groups:
+            yield "standby", "does not go with groups, which cannot list a standby's ranks"
+
     def problems(self) -> Iterable[tuple[str, str]]:
         if self.ranks > MAX_RANKS:
             yield "dp", f"tp * cp * pp * dp is {self.ranks} ranks, and the limit is {MAX_RANKS}"
+        elif self.all_ranks > MAX_RANKS:
+            yield "standby", f"makes {self.all_ranks} ranks, and the limit is {MAX_RANKS}"
         if self.min_replicas > self.dp:
             yield "min_replicas", f"is {self.min_replicas}, but there are {self.dp} replicas (dp)"
         for key, size in (("ep", self.ep), ("shard", self.shard)):
@@ -108,10 +136,12 @@ class ShapeTable(Table):
     ) -> Job:
         keys = [key for key in Job.__struct_fields__ if key in type(self).model_fields]
         given = {key: getattr(self, key) for key in keys}
-        hosts = tuple(hosts)
-        timing = replace(timing, slack=slack_for(len(hosts)))
-        given.update(hosts=hosts, spares=tuple(spares), timing=timing, policy=policy)
-        return Job(**given)
+        given.update(dp=self.dp + self.standby, hosts=(), policy=policy)
+        job, holders, pool = Job(**given), list(hosts), iter(spares)
+        for place in Topology(job).standby_places():
+            holders.insert(place, next(pool))
+        timing = replace(timing, slack=slack_for(len(holders)))
+        return replace(job, hosts=tuple(holders), spares=tuple(pool), timing=timing)
 
 
 class JobTable(ShapeTable):
@@ -133,6 +163,7 @@ class JobTable(ShapeTable):
 
     def problems(self) -> Iterator[tuple[str, str]]:
         yield from super().problems()
+        yield from self.standby_problems(len(self.spares), self.elastic)
         if len(self.hosts) != self.places:
             need = f"{self.ranks} ranks at {self.ranks_per_host} a host need {self.places}"
             yield "hosts", f"lists {len(self.hosts)} hosts, but {need}"

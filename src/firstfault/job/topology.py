@@ -56,6 +56,23 @@ class Topology:
             places.update(range(first // per_host, (first + self.width - 1) // per_host + 1))
         return sorted(places)
 
+    def standby_places(self) -> list[int]:
+        """The places that the job has only for its standbys' sake, and that spares start in.
+
+        They are the standbys' own, unless hosts are shared so that these have too few.
+        """
+        job = self.job
+        places = -(-job.ranks // job.ranks_per_host)
+        added = places - -(-job.seats * self.shards // job.ranks_per_host)
+        used = {place for each in range(job.seats, job.dp) for place in self.places_of(each)}
+        own = sorted(place for place in used if min(self.replicas_at(place)) >= job.seats)
+        return own if len(own) == added else list(range(places - added, places))
+
+    def listed_hosts(self) -> list[str]:
+        """The hosts as the user listed them, which is the order of their racks."""
+        taken = set(self.standby_places())
+        return [host for place, host in enumerate(self.job.hosts) if place not in taken]
+
     def spans_replicas(self, channel: str) -> bool:
         """Whether it belongs to one view. A channel inside a replica lives through them all."""
         if not (self.job.elastic and channels.is_within(channel, self.job.ranks)):

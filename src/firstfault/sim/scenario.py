@@ -77,6 +77,7 @@ class JobTable(ShapeTable):
 
     def problems(self) -> Problems:
         yield from super().problems()
+        yield from self.standby_problems(self.spares, self.elastic)
         if self.hosts not in (None, self.places):
             fill = f"{self.ranks} ranks at {self.ranks_per_host} a host fill {self.places} hosts"
             yield "hosts", f"{fill}, not {self.hosts}"

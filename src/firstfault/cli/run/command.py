@@ -31,6 +31,7 @@ from firstfault.cli.run.session import FAILED, Session, Terms
 from firstfault.cli.run.torchrun import Flags, substitute, torchrun_options, unabbreviated
 from firstfault.config import CONFIG_VARIABLE
 from firstfault.config.cluster import Config, load_config
+from firstfault.config.job import MAX_STANDBY
 from firstfault.config.loading import validate
 from firstfault.config.writing import dump_toml
 from firstfault.coordinator.api.errors import Rejected, Unreachable
@@ -59,6 +60,7 @@ class Options:
     sit_out: bool
     local_hosts: int
     spares: int
+    standby: int
     kernel_log: Path | None
 
 
@@ -121,6 +123,12 @@ _seconds = click.FloatRange(0, NO_TIMER_S, min_open=True)
     help="Play this many hosts on this machine, each with --nproc-per-node ranks.",
 )
 @click.option("--spares", type=click.IntRange(0, 256), default=0, help="Play this many spares too.")
+@click.option(
+    "--standby",
+    type=click.IntRange(0, MAX_STANDBY),
+    default=0,
+    help="With --elastic: run this many replicas more than a step needs, on the first spares.",
+)
 @click.option("--kernel-log", type=click.Path(path_type=Path), help="In place of /dev/kmsg.")
 @click.argument("script")
 @click.argument("arguments", nargs=-1, type=click.UNPROCESSED)
@@ -345,6 +353,7 @@ def _tables(flags: Flags, options: Options, hosts: int) -> dict[str, Any]:
         "ranks_per_host": per_host,
         "hosts": [f"node{index}" for index in range(hosts)] if hosts > 1 else alone,
         "spares": [f"spare{index}" for index in range(options.spares)],
+        "standby": options.standby,
         "elastic": options.elastic,
     }
     agent: dict[str, Any] = {}
