@@ -55,3 +55,4 @@ class Progress(Struct, frozen=True, array_like=True, gc=False):
     whole_view: int = -1  # the latest in which it has decided a step that every member took
     checkpoint_path: bytes = b""  # of the folder in which it saves
     passed_over: PassedOver | None = None  # the latest
+    stands_by: bool = False  # its replica has no seat, so the next step loses nothing without it

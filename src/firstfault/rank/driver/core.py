@@ -50,6 +50,7 @@ from firstfault.rank.driver.tree import Exchange, Reduction
 from firstfault.rank.fence import Fence, Sender, outdated
 from firstfault.rank.progress import Progress
 from firstfault.rank.routes import Routes, twins_that_left
+from firstfault.rank.seats import Seated, is_seated
 
 RESEND_S = 0.5
 MAX_EARLY_MESSAGES = 1024
@@ -128,7 +129,11 @@ class Driver:
     @property
     def writer(self) -> int | None:
         """The replica that does, unless a regroup has yet to settle that."""
-        return min(self._stepping.working, default=None)
+        return self._stepping.writer
+
+    @property
+    def has_no_seat(self) -> bool:
+        return bool(self._state.seated) and not is_seated(self._state.seated, self.replica)
 
     def is_cleared(self, step: int) -> bool:
         """Whether that step's state needs no twin's word before a checkpoint of it counts."""
@@ -164,6 +169,10 @@ class Driver:
         """The rank has its own gradient, and keeps it until it is answered."""
         self._script.wait_in("offer")
         return self._advance()
+
+    def seat(self, seated: Seated) -> None:
+        """The state's, or none where they mean nothing. Before `applied`, and after each load."""
+        self._state.seated = seated
 
     def applied(self, save: bool = False) -> list[Effect]:
         self._script.applied()
@@ -292,6 +301,7 @@ class Driver:
             trained=self.trained,
             whole_view=self._state.whole_view,
             joining=joining,
+            stands_by=self.has_no_seat,
             warming_up=(own.state, state) == ("running", "loading") and not self._script.waits,
             stepped_at_s=stepped_at_s,
             checkpoint=self.checkpoint,

@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 from firstfault.rank.driver.regroup import NOTHING, NOWHERE, Mark
+from firstfault.rank.seats import Seated
 
 
 class Sum(NamedTuple):
@@ -28,6 +29,7 @@ class State:
         self.had_joiner = False  # in the last step
         self.whole_view = NOTHING  # the latest in which every member took part in a step
         self.regroups: tuple[int, ...] = ()  # as in a claim; a rank with any is a *holder*
+        self.seated: Seated = ()  # for the next step; empty where seats mean nothing
 
     @property
     def fresh(self) -> bool:

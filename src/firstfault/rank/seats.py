@@ -1,0 +1,70 @@
+"""Which replicas train a step's batches, in a job that runs more replicas than a step needs.
+
+Of `dp + k` replicas, at most `dp` are *seated*. The job's state lists them, in order.
+
+1. If a step has a part for every replica, all share it, and seats mean nothing.
+2. Otherwise the seated replicas divide it. Each other one is a *shadow*: it computes the same as a
+   seated one, its *principal*, which changes with each step. Its gradient does not count.
+3. A shadow whose principal is lost within the step *covers* for it, and then does count.
+4. Seats change only at a decided step. Whoever has one keeps it, so a joiner returns as a shadow.
+"""
+
+from bisect import bisect_left
+from collections.abc import Collection, Mapping
+from functools import lru_cache
+
+from firstfault.job.spec import Job
+from firstfault.rank import shares
+from firstfault.rank.shares import Share
+
+Seated = tuple[int, ...]
+
+
+def first(job: Job) -> Seated:
+    """As a lineage begins."""
+    return tuple(range(job.seats))
+
+
+def after(
+    job: Job, seated: Seated, members: Collection[int], unproven: Collection[int] = ()
+) -> Seated:
+    """Once `members` have decided a step. The `unproven`, such as joiners, are seated last."""
+    kept = set(seated).intersection(members)
+    if len(kept) == job.seats:
+        return seated
+    waiting = sorted(set(members) - kept, key=lambda each: (each in unproven, each))
+    return tuple(sorted([*kept, *waiting[: job.seats - len(kept)]]))
+
+
+def matter(job: Job, global_batches: int, deals_homes: bool = False) -> bool:
+    """Whether a step has shadows. `global_batches` is 0 if each replica takes one batch."""
+    return job.standby > 0 and (deals_homes or global_batches < job.dp)
+
+
+def is_seated(seated: Seated, replica: int) -> bool:
+    return seated[(at := bisect_left(seated, replica)) : at + 1] == (replica,)
+
+
+def principal(job: Job, seated: Seated, replica: int, step: int) -> int:
+    """Whose work a replica does in this step. A seated one does its own."""
+    if is_seated(seated, replica):
+        return replica
+    among_the_rest = replica - bisect_left(seated, replica)
+    return seated[(step * job.standby + among_the_rest) % len(seated)]
+
+
+def counted(job: Job, seated: Seated, present: Collection[int], step: int) -> dict[int, int]:
+    """The replicas whose gradients count in a sum over those `present`, each with its principal."""
+    doers = {each: each for each in set(seated).intersection(present)}
+    for shadow in sorted(set(present).difference(seated)):
+        doers.setdefault(principal(job, seated, shadow, step), shadow)
+    return {doer: of for of, doer in doers.items()}
+
+
+@lru_cache(maxsize=1)
+def opening(
+    seated: Seated, homes: int, total: int, deals_homes: bool = False
+) -> Mapping[int, Share]:
+    """As `shares.opening`, where seats matter. There are as many `homes` as seats."""
+    by_place = shares.opening(tuple(range(len(seated))), homes, total, deals_homes)
+    return {replica: by_place[place] for place, replica in enumerate(seated)}

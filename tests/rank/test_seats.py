@@ -1,0 +1,56 @@
+from hypothesis import given
+from hypothesis import strategies as st
+
+from firstfault.job.spec import Job
+from firstfault.rank import seats
+
+
+def job_of(dp, standby):
+    replicas = dp + standby
+    hosts = tuple(f"h{each}" for each in range(replicas))
+    return Job(dp=replicas, standby=standby, ranks_per_host=1, hosts=hosts)
+
+
+@given(
+    st.integers(1, 4),
+    st.integers(1, 3),
+    st.lists(st.sets(st.integers(0, 6)), min_size=1),
+    st.data(),
+)
+def test_seats_are_kept_and_filled_and_no_work_counts_twice(dp, standby, steps, data):
+    job = job_of(dp, standby)
+    seated = seats.first(job)
+    for step, drawn in enumerate(steps):
+        members = {each % job.dp for each in drawn} or {0}
+        counted = seats.counted(job, seated, members, step)
+        assert counted and counted.keys() <= members
+        assert len(set(counted.values())) == len(counted)
+        assert set(counted.values()) == {seats.principal(job, seated, r, step) for r in members}
+        assert all(counted[each] == each for each in members.intersection(seated))
+        unproven = data.draw(st.sets(st.sampled_from(sorted(members))))
+        before, seated = seated, seats.after(job, seated, members, unproven)
+        assert members.intersection(before) <= set(seated) <= members
+        assert len(seated) == min(dp, len(members)) and list(seated) == sorted(seated)
+        if (set(seated) - set(before)) & unproven:
+            assert members - set(seated) <= unproven
+
+
+def test_a_joiner_comes_back_as_the_standby():
+    job = job_of(3, 1)
+    seated = seats.after(job, seats.first(job), [1, 2, 3])
+    assert seats.after(job, seated, [0, 1, 2, 3], [0]) == seated == (1, 2, 3)
+
+
+@given(st.integers(1, 12), st.integers(1, 4), st.integers(0, 99))
+def test_shadows_come_to_every_seat_as_soon_as_they_can(dp, standby, start):
+    job = job_of(dp, standby)
+    seated, steps = tuple(range(standby, job.dp)), range(start, start - (-dp // standby))
+    seen = {seats.principal(job, seated, r, step) for r in range(standby) for step in steps}
+    assert seen == set(seated)
+
+
+def test_seats_matter_only_where_some_replica_would_have_no_part():
+    job = job_of(4, 1)
+    assert [seats.matter(job, total) for total in (0, 4, 5)] == [True, True, False]
+    assert seats.matter(job, 64, deals_homes=True)
+    assert not seats.matter(job_of(4, 0), 0)
