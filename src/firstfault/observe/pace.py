@@ -41,6 +41,7 @@ class Pacer:
         self._wait, self.delays = Wait(), Delays()
         self.job = Job(hosts=())
         self.recorded_step_s = 0.0  # the usual step as the ledger has it, until one is seen here
+        self._keeps_batch, self._standing_by = False, set[int]()
 
     def hear_a_trainer(self, now_s: float, listened_to_s: float = inf) -> None:
         """A coordinator that was itself paused has seen no silence since `listened_to_s`."""
@@ -64,6 +65,12 @@ class Pacer:
         for duty in beat.duties:
             if duty.phase != "training" or duty.generation != view.generation(duty.replica):
                 continue
+            if view.trains(duty.replica) and duty.step:
+                self._keeps_batch = beat.keeps_batch
+                if duty.replica in beat.standing_by:
+                    self._standing_by.add(duty.replica)
+                else:
+                    self._standing_by.discard(duty.replica)
             last = seen[-1] if seen else None
             at_s = now_s - (duty.stepped_s if duty.step else duty.least_still_s)
             if last is None or last.lineage != view.lineage or duty.step > last.step:
@@ -100,6 +107,8 @@ class Pacer:
             ran_s=0.0 if last.step else last.at_s - self._resumed_s,
             stands=now.mono_s - self._moving_at_s > patience_s,
             unheard_s=unheard_s if unheard_s > patience_s else 0.0,
+            keeps_batch=self._keeps_batch,
+            standing_by=tuple(sorted(each for each in self._standing_by if each < self.job.dp)),
         )
         return self.delays.stamp(pace)
 

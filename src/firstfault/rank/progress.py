@@ -56,3 +56,4 @@ class Progress(Struct, frozen=True, array_like=True, gc=False):
     checkpoint_path: bytes = b""  # of the folder in which it saves
     passed_over: PassedOver | None = None  # the latest
     stands_by: bool = False  # its replica has no seat, so the next step loses nothing without it
+    keeps_batch: bool = False  # its loop has a global batch, so an absence makes steps longer

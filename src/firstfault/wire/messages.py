@@ -140,6 +140,8 @@ class Heartbeat(Struct, frozen=True, array_like=True, gc=False, tag="heartbeat")
     passed_over: PassedOver | None = None  # the latest
     looked_s: float | None = None  # since the start of a look in that folder that has just ended
     has_priority: bool = False  # its stand-in would run however busy the host is
+    keeps_batch: bool = False  # as in `Progress`
+    standing_by: tuple[int, ...] = ()  # those of its replicas that have no seat
 
 
 class PackedJob(Struct, frozen=True, array_like=True):

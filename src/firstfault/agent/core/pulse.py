@@ -99,6 +99,7 @@ class Pulse:
             self.note_checkpoint(process.progress.checkpoint, folder)
         checkpoints = filter(None, (self.checkpoint, *(at.checkpoint for at in published)))
         latest = self._recorder.latest
+        standing_by = {each.replica for each in supervisor.current if each.progress.stands_by}
         heartbeat = Heartbeat(
             incarnation=self._recorder.incarnation,
             slot=slot,
@@ -138,6 +139,8 @@ class Pulse:
             wall_ns=now.wall_ns,
             setting=self._recorder.setting(now),
             epoch=self._recorder.epoch,
+            keeps_batch=any(at.keeps_batch for at in current),
+            standing_by=tuple(sorted(standing_by)),
         )
         return [Broadcast(self._recorder.coordinators, self._numbered_if_calm(heartbeat))]
 
