@@ -64,3 +64,17 @@ tests:
         exp_alerts:
           - exp_labels: {job: firstfault, severity: page}
             exp_annotations: {summary: "The job has failed, and nothing trains. Run firstfault status."}
+  - name: a standby that is long used up gets a ticket, and a job with none gets none
+    interval: 1m
+    input_series:
+      - {series: 'firstfault_standbys{job="firstfault",instance="a"}', values: 1+0x40}
+      - {series: 'firstfault_standbys_left{job="firstfault",instance="a"}', values: 1 0 0 1+0x9 0+0x27}
+      - {series: 'firstfault_standbys{job="other",instance="a"}', values: 0+0x40}
+      - {series: 'firstfault_standbys_left{job="other",instance="a"}', values: 0+0x40}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: FirstfaultNoStandby, exp_alerts: []}
+      - eval_time: 30m
+        alertname: FirstfaultNoStandby
+        exp_alerts:
+          - exp_labels: {job: firstfault, severity: ticket}
+            exp_annotations: {summary: "No standby is left, so steps will lack the next replica that fails."}

@@ -42,6 +42,11 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "No spare is ready, so the next hardware fault parks a replica."}
+      - alert: FirstfaultNoStandby
+        expr: max by (job) (firstfault_standbys_left) == 0 and max by (job) (firstfault_standbys) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "No standby is left, so steps will lack the next replica that fails."}
       - alert: FirstfaultHookNotDelivered
         expr: max by (job, outcome) (firstfault_hooks_total{outcome!="delivered"}) > max by (job, outcome) (max_over_time(firstfault_hooks_total[15m] offset 1h))
         labels: {severity: ticket}

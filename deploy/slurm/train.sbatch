@@ -24,6 +24,7 @@ export FIRSTFAULT_CONFIG=${FIRSTFAULT_CONFIG:-/etc/firstfault/firstfault.toml}
 script=(python train.py)
 ranks_per_host=8 tp=8 pp=4 spares=2
 elastic=false # true if train.py uses firstfault.torch
+standby=0     # with elastic: so many replicas more than a step needs run on the spares
 # A restart runs train.py from its top. If it does not resume, it would write over its checkpoints.
 restarts=0 # 3 is a good number for one that does
 if $elastic; then restarts=3; fi
@@ -41,6 +42,7 @@ dp = $((placed * ranks_per_host / tp / pp))
 hosts = "${nodes[*]:0:placed}"
 spares = "${nodes[*]:placed}"
 elastic = $elastic
+standby = $standby
 
 [timing]
 step_s = 10

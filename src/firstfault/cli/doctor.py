@@ -29,6 +29,7 @@ from firstfault.coordinator.api.errors import Rejected, Unreachable
 from firstfault.job.spec import Job
 from firstfault.job.topology import Topology
 from firstfault.report.models import Status
+from firstfault.report.standbys import advice as standby_advice
 from firstfault.report.words import count
 from firstfault.wire import tls
 from firstfault.wire.peers import Peer, is_loopback
@@ -142,6 +143,8 @@ def _sizing(config: Config, job: Job | None) -> Iterator[Check]:
         yield Check("warn", "spares", "there are none, so a broken host cannot be replaced")
     elif job.elastic and len(job.spares) < len(places):
         yield Check("warn", "spares", f"with under {len(places)}, only the root itself is swapped")
+    if advice := standby_advice(job):
+        yield Check("ok", "standby", advice)
     if job.timing.collective_timeout_s <= job.timing.step_s:
         yield Check("warn", "timing", "collective_timeout_s is no longer than a step")
 

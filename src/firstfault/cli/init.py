@@ -51,6 +51,10 @@ _DROPPED_ALREADY = (
 @click.option("--ranks-per-host", type=_POSITIVE, default=8)
 @click.option("--layout", type=click.Choice(get_args(Layout)), default="replica_major")
 @click.option("--elastic", is_flag=True, help="The script uses firstfault.torch, so it regroups.")
+@click.option(
+    "--standby", type=click.IntRange(min=0), default=0,
+    help="With --elastic: replicas beyond those that a step needs, on the first spares.",
+)  # fmt: skip
 @click.option("--step-s", type=float, default=CAUTIOUS_TIMING.step_s, help="A normal step's time.")
 @click.option(
     "--collective-timeout-s", type=float,
@@ -190,6 +194,8 @@ def _certify(config: Config, more_hosts: list[str], step: Any = None) -> bool:
 
 
 def _say_what_is_next(path: Path, config: Config) -> None:
+    from firstfault.report.standbys import advice as standby_advice
+
     click.echo(f"Wrote {path} and {config.credentials}. Check [timing] against the job, then run:")
     for table in config.coordinators:
         click.echo(
@@ -199,7 +205,9 @@ def _say_what_is_next(path: Path, config: Config) -> None:
     click.echo(f"  firstfault agent --config {path}{command}  # on every host and spare")
     click.echo(f"  firstfault doctor --config {path}")
     click.echo("Give each machine only its own credentials. Keep ca.key off all of them.")
-    if (job := config.job_spec()) and not job.elastic and not job.policy.max_full_restarts:
+    if (job := config.job_spec()) and (advice := standby_advice(job)):
+        click.echo(f"Standby: {advice}.")
+    if job and not job.elastic and not job.policy.max_full_restarts:
         click.echo(
             "After a fault this job is held, and not restarted. If its script resumes from its own "
             "checkpoint, set max_full_restarts = 3 under [policy]."

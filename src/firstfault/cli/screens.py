@@ -66,6 +66,9 @@ def _job_facts(found: Status) -> Iterable[tuple[str, str]]:
     if found.progress_age_s is not None:
         what = "a step finished" if found.step else "a rank moved"
         yield "Latest", f"{what} {words.seconds(found.progress_age_s)} ago"
+    if found.standby and found.condition != "ended":
+        who = f" ({words.replicas(found.standing_by)})" if found.standing_by else ""
+        yield "Standbys", f"{found.standbys_left} of {found.standby} left{who}"
     ready = f", {len(found.ready_spares)} ready" if found.coordinator else ""
     listed = f" ({render.hosts(found.spares)})" if found.spares else ""
     yield "Spares", f"{len(found.spares)} in the pool{listed}{ready}"
@@ -259,6 +262,9 @@ def report(found: Report) -> list[str]:
         f"Lost: {found.brief}. "
         f"Dropped: {words.count(found.replica_steps_dropped, 'replica-step')}.",
     ]
+    if found.standby:
+        warning = "" if found.standbys_left else " Steps will lack the next replica that fails."
+        lines.append(f"Standbys: {found.standbys_left} of {found.standby} left.{warning}")
     if found.unmeasured:
         unknown = words.count(found.unmeasured, "disturbance")
         lines.append(f"The cost of {unknown} is not known.")

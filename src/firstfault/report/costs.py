@@ -14,6 +14,9 @@ by which it was named, and for those that it slows while it keeps its place. A j
 it stands still, with no verdict, is charged for that. If its hosts were not heard at the end, it
 may have trained, so that part of a loss is marked.
 
+Standbys cover for as many absent replicas, which then miss only the step that was in flight. Under
+a global batch an absence makes steps longer, and that time is not counted again as missed steps.
+
 A stamp also tells of the delays that its proposer saw since the last. The script's own pauses are
 no loss. Where no charge pays for the period, stalls and a slow host get charges with no incident.
 Nothing is decided on these figures. See journal/what-an-incident-cost.md.
@@ -78,6 +81,7 @@ class Costs:
         self.stalls: deque[Charge] = deque(maxlen=MAX_STALLS_KEPT)  # the latest with no verdict
         self._copying: set[int] = set()  # replicas that were last admitted at a boundary
         self.clocks_s: dict[str, float] = {}  # of the entry with which the disturbance began
+        self._stepped_without: set[int] = set()  # absent replicas that have missed a step
 
     @property
     def disturbed(self) -> bool:
@@ -104,6 +108,8 @@ class Costs:
         rejoined = set(record.replicas) if isinstance(record, records.Healed) else set()
         if pace:
             self._count(pace, self.open, rejoined - self._copying)
+            if self._pace and self._is_later(pace):
+                self._stepped_without.update(*(charge.replicas for charge in self.open))
             self._charge_delays(pace)
         self._note_copying(record, rejoined)
         if isinstance(record, records.Begin | records.End):
@@ -125,6 +131,7 @@ class Costs:
             charge.counts_redone &= pace is None or pace.step > 0 or state.job.elastic
             if pace and not charge.paid_ns:
                 charge.from_ns = charge.from_ns or pace.at_ns
+        self._stepped_without &= state.replicas.unproven
         for charge in self.open:
             charge.replicas &= state.replicas.unproven
             if not state.runs_ranks(charge.slow_host):
@@ -206,7 +213,8 @@ class Costs:
         for charge in self._share(stood_s - gained * step_s, charges, pace.at_ns):
             charge.steps += abs(gained)
             charge.margin_s = _margin_s(self._usual or pace, charge.steps)
-        for charge in charges:
+        cover = job.standby
+        for charge, own in zip(charges, self.open, strict=True):
             charge.counts_redone &= pace.step > 0
             charge.counted_ns = pace.at_ns
             is_still_slow = pace.step_s - charge.usual_s > charge.delay_s / 4
@@ -215,10 +223,18 @@ class Costs:
                 charge.lost_s += max(0.0, min(over_s, gained * charge.delay_s))
                 charge.paid_ns = pace.at_ns
             if pace.lineage == last.lineage:
+                covered = set(sorted(charge.replicas)[:cover])
+                cover, short = cover - len(covered), charge.replicas - covered
                 # A replica that has rejoined with no copy took part in the latest step.
-                missed = max(0, gained * len(charge.replicas) - len(charge.replicas & rejoined))
+                missed = max(0, gained * len(short) - len(short & rejoined))
+                if not pace.keeps_batch:
+                    missed += len(covered.difference(self._stepped_without, last.standing_by))
                 charge.dropped += missed
-                charge.dropped_s += missed * min(step_s, stood_s / max(1, gained)) / job.dp
+                took_s = stood_s / max(1, gained)
+                if not pace.keeps_batch:
+                    charge.dropped_s += missed * min(step_s, took_s) / job.seats
+                elif not any(own is each for each in self._paying):
+                    charge.dropped_s += missed * took_s / job.seats
 
     def _note_copying(self, record: records.Record, rejoined: set[int]) -> None:
         """Such a replica is healed during its first step, and any other only after it."""

@@ -6,7 +6,7 @@ from itertools import chain
 
 from msgspec.structs import replace
 
-from firstfault.report import advice, words
+from firstfault.report import advice, standbys, words
 from firstfault.report.costs import Charge
 from firstfault.report.history import History
 from firstfault.report.live import Live
@@ -145,6 +145,8 @@ def report(history: History, live: Live | None, now_ns: int, last_s: float | Non
         brief=total.brief,
         goodput_brief=words.goodput(least, most, has_floor),
         replica_steps_dropped=total.replica_steps_dropped,
+        standby=history.state.job.standby if history.state.running else 0,
+        standbys_left=standbys.left(history.state),
         unmeasured=sum(not each.measured or _unheard_s([each]) > 0 for each in charges),
         counts_redone=all(charge.counts_redone for charge in charges),
         causes=tuple(sorted(causes, key=lambda share: (-share.lost_s, share.cause))),

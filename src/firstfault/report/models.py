@@ -142,8 +142,11 @@ class Status(Struct, frozen=True, kw_only=True):
     checkpoint_step: int | None  # of the checkpoint that a full restart would load
     ranks: int
     hosts: int
-    replicas: int
+    replicas: int  # the standbys too
     training: int  # 0 while the job does not move
+    standby: int = 0  # how many the job was given
+    standbys_left: int = 0  # how many more replicas can leave with steps still at full strength
+    standing_by: tuple[int, ...] = ()  # the replicas that train with no seat
     healing: tuple[int, ...]
     parked: tuple[int, ...]
     paused: bool
@@ -283,7 +286,9 @@ class Report(Struct, frozen=True, kw_only=True):
     unheard_s: float = 0.0  # likewise. It counts against `goodput`, which may so be too low
     brief: str = ""  # likewise
     goodput_brief: str = ""  # `goodput` in words, as a bound or a range if it is not known
-    replica_steps_dropped: int
+    replica_steps_dropped: int  # that no standby made up for
+    standby: int = 0  # as in `Status`, now
+    standbys_left: int = 0
     unmeasured: int  # disturbances of unknown cost: they have `unheard_s`, or count as nothing
     counts_redone: bool = True  # as in `Cost`. If not, or with any unmeasured, goodput is a bound
     causes: tuple[Share, ...]  # worst first

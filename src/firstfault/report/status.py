@@ -12,7 +12,7 @@ from firstfault.pool.standing import is_fenced
 from firstfault.recovery.replicas import State
 from firstfault.recovery.sanctions import has_record
 from firstfault.recovery.state import JobState
-from firstfault.report import alarms, hosts, incidents, words
+from firstfault.report import alarms, hosts, incidents, standbys, words
 from firstfault.report.goodput import Figures
 from firstfault.report.history import History
 from firstfault.report.live import Live
@@ -58,6 +58,9 @@ def status(
         hosts=len(job.hosts),
         replicas=job.dp if state.begun else 0,
         training=training,
+        standby=job.standby,
+        standbys_left=standbys.left(state),
+        standing_by=standbys.unseated(state, live),
         healing=view.healing,
         parked=view.parked,
         paused=state.paused,
@@ -188,6 +191,9 @@ def _headline(
             waited_on = hostlist.brief(host for some in named for host in some)
             return f"The job is waiting on {waited_on}." if waited_on else "The job is stalled."
         case "training":
+            if job.standby:
+                extra = words.count(job.standby, "standby")
+                return f"All {job.dp} replicas are training, {extra} among them."
             return f"All {job.dp} replicas are training." if job.dp > 1 else "The job is training."
         case "degraded":
             absent = {
@@ -200,7 +206,9 @@ def _headline(
             out = [f"{words.replicas(some)} {how}" for how, some in absent.items() if some]
             are = "is" if training == 1 else "are"
             total = words.count(job.dp, "replica")
-            return f"{training} of {total} {are} training; {', '.join(out)}."
+            is_covered = job.standby and training >= job.seats
+            cover = " A standby keeps steps at full strength." if is_covered else ""
+            return f"{training} of {total} {are} training; {', '.join(out)}.{cover}"
 
 
 def _start(view: View) -> str:
@@ -362,6 +370,8 @@ def _notes(
         found.append(f"{each.host} computes {each.ratio:.2f} times slower than its twins{cost}.")
     if more := slow[MAX_SLOW_HOSTS:]:
         found.append(f"Also slower than their twins: {hostlist.brief(each.host for each in more)}.")
+    if state.running and state.job.standby and not standbys.left(state):
+        found.append("No standby is left, so steps will lack the next replica that fails.")
     found += _numbers(live) if live and state.running else []
     if state.job.policy.observe_only:
         found.append("Observe-only: plans are shown, and not carried out.")

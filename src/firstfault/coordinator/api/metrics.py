@@ -56,6 +56,8 @@ def _gauges(reports: Reports) -> Iterator[Metric]:
         ("events_missing", "Held by peers and not yet here; 1 if unknown.", reports.missing),
         ("spares", "Hosts in the spare pool.", len(status.spares)),
         ("spares_ready", "Spares that are heard and healthy.", len(status.ready_spares)),
+        ("standbys", "Standby replicas that the running job has.", status.standby * state.running),
+        ("standbys_left", "Replicas that can leave at no cost to steps.", status.standbys_left),
         ("hosts_stalled", "Hosts with a rank that holds still.", status.stalled_hosts),
         ("hosts_diagnosing", "Hosts whose tests are running.", len(status.diagnosing)),
         ("hosts_broken", "Hosts that are shown to be broken, and not released.", broken),

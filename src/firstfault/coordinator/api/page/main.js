@@ -241,7 +241,11 @@ function incidentsView(incidents, shown) {
   ];
 }
 
-const poolView = ({ spares, ready_spares: ready, aside, diagnosing }) => [
+const poolView = ({ spares, ready_spares: ready, aside, diagnosing, standby, standbys_left: left, standing_by: unseated, condition }) => [
+  standby > 0 && condition !== "ended" && [
+    el("h2", {}, "Standbys", el("span", { class: "dim" }, `${left} of ${standby} left`)),
+    unseated.length > 0 && el("p", {}, `With no seat: replica ${unseated.join(", ")}`),
+  ],
   el("h2", {}, "Spares", el("span", { class: "dim" }, `${ready.length} of ${spares.length} ready`)),
   el("p", {}, spares.length ? hostLinks(spares) : "None."),
   ready.length < spares.length && el("p", { class: "dim" }, "Not ready: ", hostLinks(spares.filter((host) => !ready.includes(host)))),
