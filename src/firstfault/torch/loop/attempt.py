@@ -1,0 +1,91 @@
+"""What one attempt runs on, and what it gathers until `reduce()`."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import torch
+
+from firstfault.torch.loop.commit import CommitPoint
+from firstfault.torch.loop.inputs import Inputs, Repeat
+from firstfault.torch.loop.work import Round, Work
+from firstfault.torch.state import digests
+from firstfault.torch.state.randomness import Randomness
+from firstfault.torch.transport.runtime import Runtime
+
+
+class Attempt:
+    def __init__(self, runtime: Runtime, point: CommitPoint) -> None:
+        self._replica, self._position = runtime.replica, runtime.position
+        self._point, self._state, self._devices = point, point.state, point.state.devices()
+        self.batch = 0  # the replica's own
+        self.randomness = Randomness.now(self._devices)  # at its top
+        self._seed = torch.initial_seed()  # likewise
+        self.repeat: Repeat | None = None  # that it is
+        self.work: Work | None = None  # in a loop with global batches
+        self.metrics: dict[str, float] = {}  # shared within it
+
+    @property
+    def has_seeded(self) -> bool:
+        return bool(torch.initial_seed() != self._seed)
+
+    @property
+    def has_drawn(self) -> bool:
+        now = Randomness.now(self._devices)
+        return digests.of_tree(tuple(now)) != digests.of_tree(tuple(self.randomness))
+
+    def take_its_part(self) -> None:
+        if dealer := self._point.dealer:
+            dealer.at_top(self._point.course)
+            self.batch = next(iter(dealer.batches), -1)
+        else:
+            self.batch = self.dealt()[self._replica]
+
+    def dealt(self) -> dict[int, Any]:
+        course, dealer, own = self._point.course, self._point.dealer, self._replica
+        if dealer:
+            return {each: dealer.batches_of(each) for each in (*course.dealt, own)}
+        return course.deal({*course.dealt, own})
+
+    def inputs(self, is_at_top: bool) -> Inputs:
+        """The replica's own."""
+        own, dealer = self._state.own, self._point.dealer
+        items = [each.ahead() if is_at_top else each.taken() for each in own.streams]
+        share = dealer.batches if dealer else ()
+        return Inputs(self.batch, self.randomness, own.at_top(), items, share)
+
+    def set_inputs(self, seed: int, is_checked: bool) -> int:
+        """Its own, or those that it repeats. Returns the number of their batch."""
+        batch, share = self.batch, self._point.dealer.batches if self._point.dealer else ()
+        if self.repeat:
+            batch, randomness, own, items, share = Inputs.unpack(self.repeat.inputs)
+            randomness.restore(self._devices)
+            self._state.own.borrow(own, items)
+        self.work_on(share, seed, is_checked)
+        return batch
+
+    def work_on(self, batches: Sequence[int], seed: int, is_checked: bool) -> None:
+        point = self._point
+        if point.dealer:
+            rounds = point.dealer.rounds(batches) or [Round(())]
+            self.work = Work(rounds, seed, self._state, self._position, point.dealer.edits)
+            self.work.is_checked = is_checked or point.course.is_check_due(point.checkpoint_steps)
+
+    def begin_passes(self) -> None:
+        if self.work is not None and (dealer := self._point.dealer):
+            self._position.begin_passes(len(self.work.ahead) / dealer.usual_share)
+        else:
+            self._position.begin_passes()
+
+    def go_on(self, work: Work, rounds: Sequence[Round]) -> None:
+        """After an offer, with the gradients that it had."""
+        work.rounds += rounds
+        self._position.count_afresh()
+        self.begin_passes()
+
+    def before_backward(self, parameter: torch.Tensor) -> None:
+        if self.work is not None and (dealer := self._point.dealer):
+            dealer.edits.before_backward(parameter, self.work.scope)
+
+    def after_backward(self, parameter: torch.Tensor) -> None:
+        if self.work is not None and (dealer := self._point.dealer):
+            dealer.edits.after_backward(parameter, self.work.scope)

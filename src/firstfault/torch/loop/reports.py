@@ -1,0 +1,217 @@
+"""What a rank sends its twins with its gradient, and what it takes from theirs once that counts."""
+
+from collections import OrderedDict
+from collections.abc import Iterator, Sequence
+from enum import IntFlag
+from typing import Any, TypeVar
+
+import torch
+from msgspec.structs import replace
+
+from firstfault.rank.driver import effects
+from firstfault.torch.checkpoints.saving import Checkpoints
+from firstfault.torch.checks import division
+from firstfault.torch.checks.clipping import Probes
+from firstfault.torch.checks.guards import Guards
+from firstfault.torch.checks.same_data import SameData, SameItems
+from firstfault.torch.checks.seal import Seal
+from firstfault.torch.checks.updates import Update, Updates
+from firstfault.torch.loop.attempt import Attempt
+from firstfault.torch.loop.commit import CommitPoint
+from firstfault.torch.loop.course import FIRST_CHECKS, Ending
+from firstfault.torch.loop.dealer import totals_differ
+from firstfault.torch.loop.step import Step
+from firstfault.torch.loop.work import check_is_unscaled
+from firstfault.torch.refusal import RefusalError
+from firstfault.torch.state import snapshot
+from firstfault.torch.state.randomness import Randomness
+from firstfault.torch.transport.averaging import Offer, Place
+from firstfault.torch.transport.runtime import Runtime
+
+K = TypeVar("K")
+V = TypeVar("V")
+
+
+class Ask(IntFlag):
+    """What any rank may ask of all, with its vote on a step."""
+
+    STOP = 1
+    REFUSE = 2
+
+
+class _OrEarlier(dict[K, V]):
+    """A line that counts on a key can read it: a metric in a warm-up, or a witness's batch."""
+
+    def __init__(self, present: dict[K, V], earlier: dict[K, V]) -> None:
+        super().__init__(present)
+        self._earlier = earlier
+
+    def __missing__(self, key: K) -> V:
+        return self._earlier[key]
+
+    def __reduce__(self) -> tuple[type, tuple[()], None, None, Iterator[tuple[K, V]]]:
+        """The script may keep it in its state, which must be plain."""
+        return OrderedDict, (), None, None, iter(self.items())
+
+
+class Reports:
+    """Of one loop."""
+
+    def __init__(
+        self,
+        runtime: Runtime,
+        point: CommitPoint,
+        checkpoints: Checkpoints,
+        updates: Updates,
+        seal: Seal,
+        place: Place,
+        guards: Guards,
+        probes: Probes,
+    ) -> None:
+        self._runtime, self._point, self._state = runtime, point, point.state
+        self._checkpoints, self._updates, self._seal = checkpoints, updates, seal
+        self._place, self._guards, self._probes = place, guards, probes
+        self._first_step = point.course.step
+        self.same_items = SameItems(self._state.own, runtime.topology.shards)
+
+    def draw_as_before_the_restart(self) -> None:
+        """Only if all can, since twins may be drawing alike on purpose."""
+        then, course, runtime = self._updates.expected, self._point.course, self._runtime
+        is_due = then is not None and (then.loop, then.step) == (course.loop, course.step)
+        if then and is_due and then.randomness.keys() == set(range(runtime.job.dp)):
+            own = Randomness(*snapshot.unpack(then.randomness[runtime.replica]))
+            own.restore(self._state.devices())
+
+    def end_warm_up(self, step: Step, attempt: Attempt) -> None:
+        """It has no twins, so it is given their latest means."""
+        means, own = self._point.course.shared_last, self._point.metrics | attempt.metrics
+        shared = {name: means.get(name, value) for name, value in own.items()}
+        step.shared, step.reduced = _OrEarlier(shared, means), True
+        self._guards.close_passes(counts=True)
+
+    def offer(
+        self, step: Step, attempt: Attempt, parameters: list[torch.Tensor], own: bytes
+    ) -> Offer:
+        point, state = self._point, self._state
+        is_early = point.course.step < point.course.check_until
+        if is_early:  # what a first step adds must be plain too
+            state.check_plain()
+        place = replace(self._place, waited=tuple(point.metrics), is_left_out=bool(attempt.repeat))
+        place = replace(place, total=0 if point.course.total_in_doubt else point.course.total)
+        if self._runtime.job.dp > 1 and step.number <= self._first_step + FIRST_CHECKS:
+            is_a_seed = attempt.has_seeded and not point.course.samplers
+            chooses_data = step.batch_was_asked_for and not is_a_seed
+            place = replace(place, items=self.same_items.digest(chooses_data))
+        saved = self._first_step, point.course.save_at
+        if step.number % point.checkpoint_steps == 0 or step.number in saved:
+            place = replace(place, randomness=snapshot.pack(tuple(attempt.randomness)))
+        place = replace(place, changed=self._seal.report)
+        change, dealer = self._probes.change(), point.dealer
+        if dealer and attempt.work is not None:
+            place = replace(place, batches=len(dealer.batches), weights=dict(attempt.work.counts))
+            place = replace(place, gives_buffers=dealer.has_the_first)
+            if not attempt.repeat:  # a witness has zeroed its gradients
+                check_is_unscaled(change)
+        return Offer(
+            parameters,
+            state.buffers(),
+            change,
+            own,
+            point.metrics | attempt.metrics,
+            place,
+            state.unsaved_buffers(),
+            not attempt.repeat and self._is_data_in_doubt(step, attempt),
+            attempt.batch,
+            may_skip=not step.ended and bool(state.optimizers),
+            sums=state.sums,
+            divisor=dealer.total if dealer else 0,
+        )
+
+    def _is_data_in_doubt(self, step: Step, attempt: Attempt) -> bool:
+        """Only as a loop begins. Later, as after a join, equal batches are a coincidence."""
+        if step.number >= self._first_step + FIRST_CHECKS:
+            return False
+        has_a_source = attempt.has_drawn or bool(self._state.own.objects)
+        return SameData.is_in_doubt(step.batch_was_asked_for, has_a_source)
+
+    def take(self, decided: effects.Decided, step: Step, attempt: Attempt) -> Ending | None:
+        """The step counts, and so does all that the twins sent with their gradients.
+
+        Returns how the loop ends, if a rank has asked for that.
+        """
+        point, course, average = self._point, self._point.course, self._point.take_average()
+        view, is_saved = self._runtime.driver.view, self._checkpoints.has_begun(step.number)
+        if pack := point.numbers.decided(is_saved):
+            self._checkpoints.note_next(view, step.number, pack)
+        if not attempt.repeat:
+            self._state.own.count()
+        reports = dict(zip(decided.members, average.reports, strict=True))
+        left_out = [replica for replica, report in reports.items() if report.place.is_left_out]
+        places = {replica: each.place for replica, each in reports.items() if each.place.counts}
+        self.same_items.compare([p.items for p in places.values()], not point.numbers.unverified)
+        course.asks_for_size |= division.was_asked_for()
+        course.asks_for_batch = course.asks_for_batch or step.batch_was_asked_for
+        if totals := {report.place.total for report in average.reports} - {0}:
+            course.total = min(totals) if course.total_in_doubt else course.total
+            course.total_in_doubt = ""
+        elif course.total_in_doubt:
+            raise RefusalError(course.total_in_doubt)
+        dealer = point.dealer
+        if dealer and sum(each.batches for each in places.values()) != dealer.total:
+            raise totals_differ()
+        used: dict[int, Any]
+        used = course.use(decided.members, decided.joined, left_out, dealer.total if dealer else 0)
+        if dealer:
+            used = {replica: dealer.batches_of(replica) for replica in used}
+            course.deals_homes = dealer.deals_homes
+
+        def leave_out() -> None:
+            step.batches = {r: batch for r, batch in used.items() if reports[r].place.counts}
+            if self._runtime.replica not in step.batches:  # as a witness is not
+                own = () if dealer else step.batch
+                step.batches = _OrEarlier(step.batches, {self._runtime.replica: own})
+            step.shared = average.metrics()
+
+        if point.withheld:
+            step.batches, step.shared = used, point.withheld.plain.metrics()
+            point.withheld.show(average, leave_out)
+        else:
+            leave_out()
+            average.put_back()
+        self._guards.close_passes(counts=True)
+        self._state.settle()
+        step.reduced, step.replica = True, self._runtime.replica
+        drawn = {replica: each.randomness for replica, each in places.items() if each.randomness}
+        update = Update(loop=course.loop, step=step.number, randomness=drawn, shared=step.shared)
+        self._updates.reduced(self._state, average.offer.parameters, update, is_saved)
+        course.note_own({replica: reports[replica].own for replica in used})
+        course.shared_in = course.shared_in | dict.fromkeys(step.shared, step.number)
+        course.shared_last = course.shared_last | step.shared
+        waited = {name for report in average.reports for name in report.place.waited}
+        means = {name: step.shared[name] for name in waited}
+        self._checkpoints.note_shared(view, step.number, means)
+        point.has_trained, point.metrics = True, {}
+        self._seal.compare(course, [each.place.changed for each in average.reports])
+        if decided.flags & (Ask.STOP | Ask.REFUSE):
+            point.is_to_stop = False
+        point.is_stopped = decided.stop
+        if decided.flags & Ask.REFUSE:
+            return "refused"
+        return "asked" if decided.flags & Ask.STOP else None
+
+    def renew_last(self, step: Step | None) -> None:
+        """The lines after the loop may read it, and this process may have missed the job's last."""
+        course = self._point.course
+        last, is_decided = course.step - 1, course.ending in ("total", "asked", "stop")
+        if step and is_decided and not (step.committed and step.number == last):
+            means = course.shared_last.items()
+            step.number = last
+            step.shared = {name: mean for name, mean in means if course.shared_in.get(name) == last}
+
+
+def zero_gradients(parameters: Sequence[torch.Tensor]) -> None:
+    for each in parameters:
+        if each.grad is None or each.grad.is_sparse:
+            each.grad = None
+        else:
+            each.grad.detach().zero_()  # the script may hold it
