@@ -20,7 +20,7 @@ from functools import partial
 from firstfault.config.cluster import Config
 from firstfault.coordinator.agenda import Agenda, is_routine
 from firstfault.coordinator.backlog import Backlog
-from firstfault.coordinator.calls import Disconnect, FromHosts, FrontStatus, Tell, ToHosts
+from firstfault.coordinator.calls import Disconnect, FrontStatus, Tell, ToHosts
 from firstfault.coordinator.core import FromHost
 from firstfault.coordinator.endpoint import Endpoint
 from firstfault.coordinator.machine import Alarm, Machine
@@ -61,8 +61,6 @@ class Front:
         self._round_is_due = asyncio.Event()
         self._alarm = Alarm(self._round_is_due.set)
         self._backlog = Backlog()
-        # The backlog's first so many messages are the last of those that arrived before this time.
-        self._owed, self._owed_to_s = 0, 0.0
 
     async def run(self, sock: socket.socket, parent: socket.socket) -> None:
         parent.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, UNREAD_BYTES)
@@ -73,8 +71,7 @@ class Front:
         while True:
             began_s = time.monotonic()
             await asyncio.sleep(0)  # the event loop reads every socket
-            if not self._owed:
-                self._owed, self._owed_to_s = len(self._backlog), began_s
+            self._backlog.has_read_to(began_s)
             self._pass_on()
             if began_s - reported_at_s >= REPORT_GAP_S:
                 self._parent.send(frame(self._status(began_s)))
@@ -116,15 +113,12 @@ class Front:
         pressing = isinstance(message, Batch) and not is_routine(message)
         is_kept = self._backlog.add(host, message, pressing=pressing)
         if pressing and is_kept:
-            self._owed += bool(self._owed)  # it has gone ahead of any that are owed
             self._pass_on()
         self._round_is_due.set()
 
     def _pass_on(self) -> None:
         while self._parent.writable:
-            run = self._backlog.take(RUN_MESSAGES)
-            self._owed = max(0, self._owed - len(run))
-            self._parent.send(frame(FromHosts(run, 0.0 if self._owed else self._owed_to_s)))
+            self._parent.send(frame(self._backlog.take(RUN_MESSAGES)))
             if not self._backlog:
                 return
 
