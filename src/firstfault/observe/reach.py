@@ -121,7 +121,7 @@ class Reach:
         """For a heartbeat that is like the last. Returns False if the host had been missed."""
         if (last_s := self._heard_at_s.get(host)) is None:
             return False
-        if now_s - last_s > self._roster.timing.probe_timeout_s:
+        if self._roster.read_s(now_s) - last_s > self._roster.timing.probe_timeout_s:
             self._late.on_gap(host, 0.0, now_s)
         self._heard_at_s[host] = now_s
         self._heard_at_s.move_to_end(host)

@@ -32,3 +32,4 @@ class Live(Struct, frozen=True, kw_only=True):
     unverified: str = ""  # why replicas cannot check each other's gradients
     lost: tuple[Lost, ...] = ()  # replicas that have lost such a check
     mismatched: tuple[str, ...] = ()  # holders that would run other code than the job does
+    behind_s: float = 0.0  # for how long what hosts have sent may have been waiting to be read

@@ -22,6 +22,7 @@ from firstfault.store.status import StoreStatus
 MAX_SUSPECTS = 20
 MAX_SLOW_HOSTS = 3
 UNDER_WAY: tuple[Condition, ...] = ("training", "degraded", "quiet", "stopping")
+BEHIND_ALARM_S = 3.0
 UNHEARD_ALARM_S = 10.0  # agents take a few seconds to reach a coordinator that has restarted
 
 
@@ -229,6 +230,11 @@ def _attention(
         found.append((quorum.warning or quorum.waiting_for) + risk)
     if quorum and quorum.mixed_credentials:
         found.append(quorum.mixed_credentials)
+    if live and live.behind_s >= BEHIND_ALARM_S:
+        found.append(
+            f"This coordinator is {words.seconds(live.behind_s)} behind its hosts, so what it shows"
+            " and decides is that late. If this lasts, give it more CPU."
+        )
     for trouble in dict.fromkeys(store.trouble for store in stores if store.trouble):
         found.append(f"This coordinator cannot store evidence: {trouble}.")
     if quorum and not _can_store(quorum):

@@ -41,6 +41,7 @@ def _gauges(reports: Reports) -> Iterator[Metric]:
     members, stores = quorum.members if quorum else (), reports.stores
     broken = sum(is_broken(state, host) for host in state.standings.reasons)
     held = len(state.held()) - len(state.early())
+    behind_s = reports.live.behind_s if reports.live else 0.0
     for name, about, value in (
         ("quorum", "1 while this coordinator is in a quorum.", bool(quorum and quorum.has_quorum)),
         ("coordinators", "Configured coordinators.", len(members)),
@@ -62,6 +63,7 @@ def _gauges(reports: Reports) -> Iterator[Metric]:
         ("hosts_diagnosing", "Hosts whose tests are running.", len(status.diagnosing)),
         ("hosts_broken", "Hosts that are shown to be broken, and not released.", broken),
         ("hosts_unheard", "Hosts whose heartbeats are overdue here.", len(status.unheard)),
+        ("behind_seconds", "How long hosts' messages have waited to be read here.", behind_s),
     ):
         yield GaugeMetricFamily(f"firstfault_{name}", about, float(value))
     holders = len(state.replicas.holders) if state.running else 0

@@ -190,12 +190,13 @@ class Investigation:
         unproved = (why.incident for why in asides if why and why.standing in _UNPROVED)
         loud = nlargest(2, ((beat.errors, host) for host, beat in roster.beats.items()))
         (errors, loudest), (runner_up, _) = [*loud, (0, ""), (0, "")][:2]
+        behind_s = now_s - roster.read_s(now_s)  # the job may have gone on since
         bundle = Bundle(
             job=state.job,
             views=tuple(state.views),
             events=tuple(events),
             silences=self._silences.describe(unheard_s, self._troubled, now),
-            stalled_s=min(stalled_s, now_s - roster.listening_since_s),
+            stalled_s=max(0.0, min(stalled_s, now_s - roster.listening_since_s) - behind_s),
             loudest=(loudest, errors) if errors > runner_up else None,
             moving=roster.is_moving(now_s),
             ended_s=open_evidence.ended_s(events, now_s),
@@ -208,7 +209,7 @@ class Investigation:
             communicates=state.has_ever_trained,
             shared=shared,
             unasked=self._pull.untold_ends,
-            overdue_s=self._clocks.overdue_s(roster.timing, now_s),
+            overdue_s=self._clocks.overdue_s(roster.timing, now_s - behind_s),
             refines=next(unproved, None) or self._overtook(events),
         )
         return examine(bundle)

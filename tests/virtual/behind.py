@@ -1,0 +1,99 @@
+"""Coordinators that cannot keep up with their hosts, in virtual time, where work is otherwise free.
+
+A deciding process is never paused here. It reads at a fixed rate from a front's own backlog, so one
+pass over all hosts takes `pass_s`, as it does in a job far larger than the one that is simulated.
+After a start, it takes `greeting_s` to have heard every host.
+
+    python -m tests.virtual.behind MODE FIRST_SEED RUNS
+
+runs the fuzzer's scenarios against such coordinators, and prints the wrong answers.
+"""
+
+import sys
+from collections import deque
+from contextlib import contextmanager
+from multiprocessing import Pool
+from random import Random
+from unittest.mock import patch
+from zlib import crc32
+
+from firstfault.coordinator.agenda import is_routine
+from firstfault.coordinator.backlog import Backlog
+from firstfault.coordinator.front import IDLE_ROUND_S
+from firstfault.evidence.batch import Batch
+from firstfault.sim.virtual import coordinator
+from firstfault.sim.virtual.coordinator import CoordinatorProcess
+from tests.virtual.starving import drawn, wrong_answers
+
+RUNS_IN_A_PASS = 8
+BATCH_COST = (
+    0.05  # of a heartbeat's, since the reports that a fault brings do not grow with the job
+)
+RUNS_ON_THEIR_WAY = 1  # in the pipe, where a later heartbeat no longer replaces an earlier
+
+
+@contextmanager
+def behind(pass_s, from_s=0.0, until_s=float("inf"), greeting_s=0.0):
+    """`pass_s` is the time of one pass, or a function from a coordinator's name to that."""
+
+    class Behind(CoordinatorProcess):
+        def __init__(self, machine):
+            super().__init__(machine)
+            self._backlog, self._pipe = Backlog(), deque()
+            self._pass_s = pass_s(self.name) if callable(pass_s) else pass_s
+            self._born_s = machine.scheduler.now_s
+            self.soon(self._read)
+
+        def receive(self, sender, message, sent):
+            now_s, is_batch = self.machine.scheduler.now_s, isinstance(message, Batch)
+            if sender in self._world.network.coordinators or (is_batch and message.lane == "bulk"):
+                super().receive(sender, message, sent)
+            elif (
+                self._born_s and now_s < self._born_s + greeting_s * crc32(sender.encode()) / 2**32
+            ):
+                pass
+            elif is_batch and not is_routine(message):
+                super().receive(sender, message, sent)
+            else:
+                self._world.trace.message(sender, sent, self.name)
+                self._backlog.add(sender, message)
+
+        def _read(self):
+            now, is_slow = self.machine.now(), from_s <= self.machine.scheduler.now_s < until_s
+            hosts, cost = len(self._world.hosts), 0.0
+            self._backlog.has_read_to(now.mono_s)
+            self._pipe.append(
+                self._backlog.take(-(-hosts // RUNS_IN_A_PASS) if is_slow else 1 << 30)
+            )
+            while len(self._pipe) > RUNS_ON_THEIR_WAY * is_slow:
+                run = self._pipe.popleft()
+                for host, message in self.core.decider.sift(run.messages, now):
+                    self._carry_out(self.core.on_host(host, message, now))
+                    cost += BATCH_COST if isinstance(message, Batch) else 1.0
+                self.core.decider.has_read_to(run.read_to_s + IDLE_ROUND_S)
+            self._carry_out(())
+            self.after(self._pass_s * cost / hosts * is_slow or IDLE_ROUND_S / 2, self._read)
+
+    with patch.object(coordinator, "CoordinatorProcess", Behind):
+        yield
+
+
+def trial(mode, seed):
+    scenario, draw = drawn(mode, seed)[0], Random(seed)
+    period_s = scenario.spec().timing.heartbeat_s
+    most_s = period_s * draw.choice((3, 6, 12))
+    passes_s = {name: most_s * draw.uniform(0.3, 1.0) for name in scenario.coordinators}
+    with behind(passes_s.__getitem__, greeting_s=draw.choice((0.0, 20 * period_s))):
+        found = wrong_answers(scenario)
+    return f"{seed}, passes of up to {most_s:.1f} s: {len(found)} {found[:2]}"
+
+
+def _trial(arguments):
+    return trial(*arguments)
+
+
+if __name__ == "__main__":
+    mode, first, runs = sys.argv[1], int(sys.argv[2]), int(sys.argv[3])
+    with Pool(4) as pool:
+        for line in pool.imap_unordered(_trial, ((mode, s) for s in range(first, first + runs))):
+            print(line, flush=True)

@@ -1,0 +1,46 @@
+"""A coordinator that cannot keep up is late by about as much, says so, and is never wrong."""
+
+import pytest
+
+from firstfault.coordinator.decider.core import Decider
+from tests.policy import real_timings
+from tests.virtual.behind import behind
+from tests.virtual.scenes import fault
+
+JOB = {"tp": 1, "pp": 2, "dp": 4, "spares": 4}
+TIMING = {"resync_s": 15.0}
+AT_S = 13.0
+
+
+def test_a_hang_sits_out_after_a_dead_rack_and_two_lost_coordinators():
+    """The two take half a minute to hear every host again, so the hang comes before they have."""
+    faults = (
+        fault("switch_down", "rack1", at_s=AT_S),
+        fault("coord_crash", "c0", "c1", at_s=AT_S + 12, for_s=5),
+        fault("gpu_hang", "h5", at_s=AT_S + 30),
+    )
+    job = JOB | {"coordinators": 5, "hosts_per_rack": 2, "spares": 6}
+    with behind(2.2, from_s=5.0, greeting_s=30.0):
+        played = real_timings.play(*faults, job=job, timing=TIMING, duration_s=150)
+    assert played.answers == [("attributed", "h2", "h3"), ("attributed", "h5")]
+    assert (played.sit_outs, played.plans) == ([(1,), (2,)], [("partial", 1), ("partial", 2)])
+    assert played.longest_step_s() < 15 and played.outcome.final.replicas == 4
+
+
+@pytest.mark.parametrize("pass_s", [2.2, 6.0])
+@pytest.mark.parametrize("kind", ["nic_down", "host_crash"])
+def test_a_host_that_is_lost_is_named_late_and_the_job_is_never_called_stuck(kind, pass_s):
+    with behind(pass_s, from_s=5.0):
+        lost = fault(kind, "h3", at_s=AT_S)
+        played = real_timings.play(lost, job=JOB, timing=TIMING, duration_s=110)
+    assert (played.answers, played.plans) == ([("attributed", "h3")], [("partial", 1)])
+    assert played.outcome.verdicts[0].after_s < 6 + 2 * pass_s
+
+
+def test_it_says_how_far_behind_it_is_and_takes_no_host_for_unheard(monkeypatch):
+    live, said = Decider.live, []
+    monkeypatch.setattr(Decider, "live", lambda *both: said.append(live(*both)) or said[-1])
+    with behind(6.0, from_s=5.0, until_s=30.0):
+        real_timings.play(job=JOB, duration_s=40)
+    assert 5 < max(each.behind_s for each in said) < 8 and said[-1].behind_s < 0.1
+    assert not any(each.unheard_s or each.moving is False for each in said)
