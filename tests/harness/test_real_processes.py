@@ -15,7 +15,7 @@ import pytest
 pytestmark = pytest.mark.processes
 
 SCENARIOS = Path(__file__).parents[2] / "scenarios"
-SMALL = sorted(path.stem for path in SCENARIOS.glob("*.toml") if path.stem != "tessellate")
+SMALL = sorted(path.stem for path in SCENARIOS.glob("*.toml") if "tessellate" not in path.stem)
 PACKED = ["harmless", "host_crash", "host_freeze", "stale_rejoin"]
 COMMAND = [sys.executable, "-m", "firstfault"]
 
@@ -36,7 +36,7 @@ def test_scenario_passes(tmp_path, name, packs):
     assert result.returncode == 0, result.stdout + result.stderr
     assert result.stdout.splitlines()[-1].startswith("ok: ")
     outcome = json.loads((out / "outcome.json").read_text())
-    assert outcome["rank_processes"] == (packs or 16)
+    assert outcome["rank_processes"] == (packs or 16 + 4 * ("standby" in name))
     assert ("packed" in result.stdout) == bool(packs)
     assert outcome["final"]["state_ok"]
     assert outcome["events"]["acknowledged"] > 0

@@ -92,6 +92,15 @@ class Applied(_Observation, frozen=True):
     ranks: tuple[int, ...]
     generations: tuple[int, ...]
     states: tuple[int, ...]  # a rank's state afterwards
+    batches: tuple[int, ...] | None = None  # whose batches were trained, in a job with shadows
+
+
+class Extra(_Observation, frozen=True):
+    """A replica had more to do in a step than one of just `dp` has, with nobody away."""
+
+    replica: int
+    lineage: int
+    step: int  # as in `Applied`
 
 
 class Repeated(_Observation, frozen=True):
@@ -218,7 +227,7 @@ class Finished(_Observation, frozen=True):
 Observation = (
     Fired | Lifted | Noticed | Started | Exited | Applied | Offered | Spooled | Acked | ReadBack
     | Chosen | Accepted | Coordinator | StaleAct | Disturbed | Starved | Reported | Stages | Trouble
-    | Repeated | Finished | Stopped | Mismatched | Struck
+    | Repeated | Finished | Stopped | Mismatched | Struck | Extra
 )  # fmt: skip
 
 _O = TypeVar("_O", bound=_Observation)

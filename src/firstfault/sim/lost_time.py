@@ -33,7 +33,7 @@ class Lag:
         twin = undisturbed_twin(run.scenario)
         highest = max((step.step for step in run.steps), default=0)
         self._twin_s = _schedule(twin, highest + 1, run.end_s)
-        self.overhead_s = self._overhead_s(whole=twin.job.dp == run.job.dp)
+        self.overhead_s = self._overhead_s(whole=twin.job.dp == run.job.seats)
         self.normal_step_s = (self._due_s(highest + 1) - self._due_s(1)) / max(highest, 1)
         self._times_s = [step.at_s for step in run.steps]
 
@@ -84,7 +84,9 @@ def undisturbed_twin(scenario: Scenario) -> Scenario:
     # Ties between replicas decide only what restarts, and would not fit a smaller job.
     shape = job.model_dump(exclude={"hosts", "spare_arrivals", "ep", "shard", "groups"})
     replicas = min(job.dp, max(2, MAX_TWIN_RANKS * job.dp // job.ranks))
-    shape |= {"dp": replicas, "min_replicas": 1, "coordinators": 1, "spares": 0}
+    standby = job.standby if replicas == job.dp else 0
+    shape |= {"dp": replicas, "min_replicas": 1, "coordinators": 1, "standby": standby}
+    shape["spares"] = job.standby_hosts if standby else 0
     hands_off = {"sit_out": False, "observe_only": True}
     tables = {"seed": scenario.seed, "job": shape, "policy": hands_off}
     shared = [pause for pause in scenario.pauses if pause.replica is None]

@@ -105,6 +105,7 @@ class Outcome(Struct, kw_only=True):
     restarts: dict[int, int]
     steps_at_s: list[float]
     step_members: list[int] = []  # like `cost`, absent from the files of 0.1.0
+    step_batches: list[int] = []
     cost: Cost | None = None
     events: Events
     final: Final
@@ -142,11 +143,12 @@ def conclude(scenario: Scenario, history: seen.History) -> Outcome:
         plans=_plans(run),
         restarts=run.restarts,
         steps_at_s=[_round(step.at_s) for step in run.steps],
-        step_members=[len(step.members) for step in run.steps],
+        step_members=[run.strength(step.members) for step in run.steps],
+        step_batches=[run.batches_in(step) for step in run.steps],
         cost=_cost(run, lag),
         events=Events(run.offered, count(run.acknowledged), count(run.lost)),
         final=Final(
-            len(run.final_replicas),
+            run.strength(run.final_replicas),
             sorted(set(run.holders.values()), key=natural),
             bool(run.steps) and not any(state.states_match_recomputation(run)),
             sorted((host for host, why in run.state.aside.items() if not why.returns), key=natural),
@@ -190,7 +192,7 @@ def _verdict(run: Run, lag: Lag, judged: Judgement) -> VerdictSeen:
         ranks=list(verdict.ranks),
         after_s=None if began_s is None else _round(judged.at_s - began_s),
         lost_s=_round(lag.growth_s(steps)) if steps else None,
-        replica_steps_dropped=_dropped(run, steps[1:]) if steps else None,
+        replica_steps_dropped=run.dropped(steps[1:]) if steps else None,
         claim=verdict.claim,
         switches=list(verdict.switches),
         closed=closing.how if closing else None,
@@ -217,17 +219,13 @@ def _cost(run: Run, lag: Lag) -> Cost:
     total_s = lag.total_s()
     return Cost(
         lost_s=None if total_s is None else _round(total_s),
-        replica_steps_dropped=_dropped(run, run.steps),
+        replica_steps_dropped=run.dropped(run.steps),
         needless_sit_outs=len(stops.needless_sit_outs(run)),
         innocent_hosts=sorted({host for _, hosts in wrong for host in hosts}, key=natural),
         normal_step_s=_round(lag.normal_step_s),
         overhead_s=_round(lag.overhead_s),
         wrong_steps=wrong_steps(run),
     )
-
-
-def _dropped(run: Run, steps: list[Step]) -> int:
-    return sum(run.job.dp - len(step.members) for step in steps)
 
 
 def _plans(run: Run) -> list[PlanSeen]:

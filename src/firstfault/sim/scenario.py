@@ -33,6 +33,7 @@ from firstfault.sim.faults import (
 
 STORM_S = 60.0
 MAX_SPARES = 100_000
+MAX_MICROBATCHES = 4096
 MAX_STORM_EVENTS = 1_000_000_000
 DEFAULT_PASSES = 4  # in a step, unless that would make a pass longer than the next figure
 LONGEST_DEFAULT_PASS_S = 1.0  # no pass in the published traces takes longer
@@ -68,6 +69,8 @@ class JobTable(ShapeTable):
     spares: int = Field(default=2, ge=0, le=MAX_SPARES)
     spare_arrivals: list[SpareArrival] = Field(default=[])
     elastic: bool = True  # false ranks behave as an unchanged script does
+    # For each of `dp` replicas in a step of `step_s`. If it is set, the global batch is fixed.
+    microbatches: int | None = Field(default=None, ge=1, le=MAX_MICROBATCHES)
 
     @model_validator(mode="before")
     @classmethod
@@ -256,12 +259,13 @@ class Scenario(Table):
             found = (*self._timing_problems(fault), *self._target_problems(fault, known))
             yield from ((f"fault[{index}].{key}", message) for key, message in found)
         yield from (("timing.trace", problem) for problem in self._trace_problems())
+        replicas = self.job.dp + self.job.standby
         for index, pause in enumerate(self.pauses):
-            if pause.replica is not None and pause.replica >= self.job.dp:
-                yield f"pause[{index}].replica", f"the job has only {self.job.dp} replicas"
+            if pause.replica is not None and pause.replica >= replicas:
+                yield f"pause[{index}].replica", f"the job has only {replicas} replicas"
         for replica in self.expect.restarts or ():
-            if replica >= self.job.dp:
-                yield f"expect.restarts.{replica}", f"the job has only {self.job.dp} replicas"
+            if replica >= replicas:
+                yield f"expect.restarts.{replica}", f"the job has only {replicas} replicas"
         for index, incident in enumerate(self.expect.incidents):
             key = f"expect.incident[{index}]"
             for name in incident.faults:
@@ -282,8 +286,9 @@ class Scenario(Table):
             return
         if job.pp != recording.stages:
             yield f"has {recording.stages} stages, but job.pp is {job.pp}"
-        if job.dp > recording.replicas:
-            yield f"has only {recording.replicas} replicas, but job.dp is {job.dp}"
+        if job.dp + job.standby > recording.replicas:
+            more = f", and job.standby is {job.standby}" if job.standby else ""
+            yield f"has only {recording.replicas} replicas, but job.dp is {job.dp}{more}"
         if job.ranks_per_host != job.tp * job.cp:
             yield f"needs one host for each stage: set job.ranks_per_host to {job.tp * job.cp}"
 
@@ -322,7 +327,8 @@ class Scenario(Table):
     def _names_hosts(self, word: str, known: set[str]) -> bool:
         role, _, name = word.rpartition(":")
         if role:
-            return role in ("holder", "donor") and name in self.hosts
+            first = self.hosts + self.spares[: self.job.standby_hosts]
+            return role in ("holder", "donor") and name in first
         named = targets.hosts(word, self.racks)
         return word == "all" or (bool(named) and known.issuperset(named))
 

@@ -21,7 +21,7 @@ from firstfault.sim.history import History, Stages
 from firstfault.sim.lost_time import Lag
 from firstfault.sim.outcome import Outcome, VerdictSeen
 from firstfault.sim.physical.injector import CALM_STEPS
-from firstfault.sim.scenario import Scenario
+from firstfault.sim.scenario import MAX_SPARES, Scenario
 
 Loss = Literal["none", "kill", "freeze", "some"]
 SOME_LOSSES: tuple[Loss, ...] = ("none", "kill", "none", "none", "freeze")  # for each kind, in turn
@@ -60,7 +60,7 @@ def with_faults(
     They come `every` so many steps, or by default each after the last one's recovery.
     """
     tables = {key: table for key, table in base.items() if key not in ("fault", "expect")}
-    scenario = validate(tables, Scenario)
+    scenario = validate(tables | {"job": tables.get("job", {}) | {"spares": MAX_SPARES}}, Scenario)
     job, timing, draw = scenario.spec(), scenario.timing.spec(), random.Random(seed)
     topology = Topology(job)
     order = [(kind, turn) for kind in kinds for turn in range(each)]
@@ -83,14 +83,14 @@ def with_faults(
         step += every or steps + CALM_STEPS
     # Each fault takes one host out for good, and each swap under way borrows a replica's worth.
     under_way = math.ceil(longest / every) if every else 1
-    spares = len(order) + (under_way + 1) * len(topology.places_of(0))
+    spares = len(order) + (under_way + 1) * len(topology.places_of(0)) + scenario.job.standby_hosts
     return tables | {
         "name": "bench",
         "seed": seed,
         "duration_s": math.ceil(last_step * timing.step_s),  # at least: it waits for its faults
         "job": tables.get("job", {}) | {"spares": spares},
         "fault": faults,
-        "expect": {"plans": [len(order)] * 2, "full_restarts": [0, 0], "final_replicas": job.dp},
+        "expect": {"plans": [len(order)] * 2, "full_restarts": [0, 0], "final_replicas": job.seats},
     }
 
 
@@ -119,9 +119,7 @@ def charges(scenario: Scenario, history: History) -> dict[str, Charge]:
     firsts = [sum(step.at_s <= hit.at_s for step in run.steps) - 1 for hit in hits]
     periods = pairwise([*firsts, len(run.steps) - 1])
     return {
-        hit.fault.id: Charge(
-            lag.growth_s(steps), sum(run.job.dp - len(step.members) for step in steps[1:])
-        )
+        hit.fault.id: Charge(lag.growth_s(steps), run.dropped(steps[1:]))
         for hit, (first, last) in zip(hits, periods, strict=True)
         if first >= 0 and (steps := run.steps[first : last + 1])
     }

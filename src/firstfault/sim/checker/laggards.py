@@ -38,6 +38,6 @@ def _slow_in_the_trace(run: Run) -> set[str]:
     recording, topology = run.scenario.recording, run.topology
     if recording is None:
         return set()
-    ranks = {host: topology.ranks_at(place)[0] for place, host in enumerate(run.scenario.hosts)}
+    ranks = {host: topology.ranks_at(place)[0] for place, host in enumerate(run.job.hosts)}
     workers = {host: Worker(topology.replica(r), topology.stage(r)) for host, r in ranks.items()}
     return {host for host, worker in workers.items() if recording.slowness(worker) >= SLOW_FACTOR}

@@ -42,6 +42,7 @@ def _quietly_wrong(run: Run, hit: Injected, steps: list[Step]) -> list[tuple[int
         is_mended = (
             (step.step - 1) % PATROL_STEPS == 0 and len(step.members) > 2 and run.job.elastic
         )
-        if not (is_mended or replicas.isdisjoint(step.members)):
+        is_covered = not set(step.batches) <= set(step.members)  # by any shadow, for all it knows
+        if not (is_mended or replicas.isdisjoint(step.members if is_covered else step.batches)):
             found.append((step.lineage, step.step))
     return found[:1] if fault.once else found

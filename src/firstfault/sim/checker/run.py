@@ -5,6 +5,7 @@ Every time here is on the scenario's clock: seconds since the first committed st
 
 import math
 from collections import defaultdict
+from collections.abc import Iterable, Sized
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -70,6 +71,7 @@ class Step:
     at_s: float
     members: tuple[int, ...]
     view: int
+    batches: tuple[int, ...]  # the replicas whose batches it trained, unless the batch is global
 
 
 class Run:
@@ -78,6 +80,7 @@ class Run:
         self.job = scenario.spec()
         self.topology = Topology(self.job)
         self.zero_s = history.zero_s
+        self.global_batches = (scenario.job.microbatches or 0) * self.job.seats * self.job.elastic
         lifted = {end.fault: end.at_s - self.zero_s for end in history.of(seen.Lifted)}
         self.faults = {
             fired.fault: Injected(
@@ -162,7 +165,7 @@ class Run:
 
     @cached_property
     def recomputed(self) -> dict[tuple[int, int], list[int]]:
-        """Every shard's state after each (lineage, step), from the steps' members alone."""
+        """Every shard's state after each (lineage, step), from the steps' batches alone."""
         restores = {view.lineage: view.restore for view in self.views.values()}
         states: dict[tuple[int, int], list[int]] = {}
         reached: dict[int, list[int]] = {}  # by step, in any lineage so far
@@ -171,16 +174,30 @@ class Run:
                 states[lineage, 0] = model.initial_states(self.job)
             elif (restore.lineage, restore.step) in states:
                 states[lineage, restore.step] = states[restore.lineage, restore.step]
-            steps = sorted((s.step, s.members) for s in self.steps if s.lineage == lineage)
+            steps = sorted((s.step, s.batches) for s in self.steps if s.lineage == lineage)
             if steps and not self.job.elastic and (resumed := steps[0][0] - 1) in reached:
                 # An unchanged script resumes from a checkpoint of its own, which no record names.
                 states[lineage, resumed] = reached[resumed]
-            for step, members in steps:
+            for step, batches in steps:
                 if before := states.get((lineage, step - 1)):
-                    states[lineage, step] = reached[step] = model.reference_step(
-                        self.job, before, step - 1, members
-                    )
+                    states[lineage, step] = reached[step] = self._next(before, step - 1, batches)
         return states
+
+    def _next(self, states: list[int], step: int, batches: tuple[int, ...]) -> list[int]:
+        if self.global_batches:
+            return model.reference_global_step(self.job, states, step, self.global_batches)
+        return model.reference_step(self.job, states, step, batches)
+
+    def strength(self, members: Sized) -> int:
+        """How many replicas, up to the `dp` that the scenario asks for."""
+        return min(len(members), self.job.seats)
+
+    def dropped(self, steps: Iterable[Step]) -> int:
+        return sum(self.job.seats - self.strength(step.members) for step in steps)
+
+    def batches_in(self, step: Step) -> int:
+        """Or microbatches, if the scenario counts those. Right states are the proof of it."""
+        return self.global_batches or len(step.batches) * (self.scenario.job.microbatches or 1)
 
     @cached_property
     def steps(self) -> list[Step]:
@@ -189,7 +206,9 @@ class Run:
         for applied in self.history.of(seen.Applied):
             key = applied.lineage, applied.step
             if key not in steps:
-                steps[key] = Step(*key, applied.at_s - self.zero_s, applied.members, applied.view)
+                at_s, members = applied.at_s - self.zero_s, applied.members
+                batches = members if applied.batches is None else applied.batches
+                steps[key] = Step(*key, at_s, members, applied.view, batches)
         return list(steps.values())
 
     @cached_property

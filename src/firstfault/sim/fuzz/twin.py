@@ -61,7 +61,7 @@ def _pinned(run: Run, hit: Injected) -> faults.Fault:
 
 
 def _stops(fault: faults.Fault, targets: tuple[str, ...], scenario: Scenario) -> bool:
-    return isinstance(fault, _STOPS) and not set(targets).isdisjoint(scenario.hosts)
+    return isinstance(fault, _STOPS) and not set(targets).isdisjoint(scenario.spec().hosts)
 
 
 def _is_fatal(fault: faults.Fault) -> bool:

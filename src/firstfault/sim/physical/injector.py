@@ -75,7 +75,7 @@ class Injector:
         self.fired: dict[str, Course] = {}
         self._stage = stage
         self._topology = Topology(scenario.spec())
-        self._holders = list(scenario.hosts)
+        self._holders = list(self._topology.job.hosts)
         self._present = [*scenario.hosts, *scenario.spares]
         self._arrivals = scenario.arrivals()
         self._away: set[int] = set()  # replicas that a plan has restarted, until they recover
@@ -302,7 +302,7 @@ class Injector:
         hosts = targets.hosts(first_holder, self.scenario.racks)
         if not role:
             return [host for host in hosts if host in self._present]
-        place = self.scenario.hosts.index(hosts[0])
+        place = self._topology.job.hosts.index(hosts[0])
         if role == "holder":
             return [self._holders[place]]
         return [self._stage.donor(place) or self._lowest_healthy_twin(place)]

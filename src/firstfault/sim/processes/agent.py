@@ -94,7 +94,7 @@ class SimulatedAgent(HostAgent):
             tests=tests,
             inventory=Adapters(lambda: around.physics.storage_answers(host)),
         )
-        spare = host in setting.scenario.all_spares
+        spare = host in setting.scenario.all_spares[setting.scenario.job.standby_hosts :]
         super().__init__(
             setting.config, host, setting.paths(host), self.launcher, spare=spare, seams=seams
         )

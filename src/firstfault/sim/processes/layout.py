@@ -49,7 +49,8 @@ class Layout:
         self.machine_of = {name: (at + 1) % count for at, name in enumerate(coordinators)}
         workers = range(len(coordinators) + 1 if dedicated else 0, count)
         hosts = self._in_pipeline_order()
-        for turn, host in enumerate([*hosts, *scenario.all_spares]):
+        self._idle = scenario.all_spares[scenario.job.standby_hosts :]  # spares with no ranks
+        for turn, host in enumerate([*hosts, *self._idle]):
             self.machine_of[host] = workers[turn % len(workers)]
 
         self._next_port = [machine.port + 2 for machine in machines]
@@ -58,7 +59,7 @@ class Layout:
         self._gateways = min(MAX_GATEWAYS, math.ceil(len(hosts) / HOSTS_PER_GATEWAY))
         self._ports = {name: self._take(name, 2 + 2 * self._gateways) for name in coordinators}
         self.hosts_of: list[list[str]] = [[] for _ in machines]
-        for host in (*hosts, *scenario.all_spares):
+        for host in (*hosts, *self._idle):
             self.hosts_of[self.machine_of[host]].append(host)
             self._ports[host] = self._take(host, 1 if packs else self.job.ranks_per_host)
         self.first_in_pack: dict[str, str] = {}  # host -> the host whose port its pack uses
@@ -104,8 +105,8 @@ class Layout:
 
     def config(self, credentials: Path | None) -> dict[str, Any]:
         """The cluster's file: all that the system under test is told."""
-        scenario, job = self.scenario, self.job
-        shape = scenario.job.model_dump(exclude={"coordinators", "spare_arrivals"})
+        scenario = self.scenario
+        shape = scenario.job.model_dump(exclude={"coordinators", "spare_arrivals", "microbatches"})
         hosts = (*scenario.hosts, *scenario.all_spares)
         return {
             "credentials": credentials and str(credentials.resolve()),
@@ -120,7 +121,7 @@ class Layout:
                 }
                 for name in scenario.coordinators
             ],
-            "job": shape | {"hosts": job.hosts, "spares": job.spares},
+            "job": shape | {"hosts": scenario.hosts, "spares": scenario.spares},
             "timing": scenario.timing.model_dump(include=set(TimingTable.model_fields)),
             "policy": scenario.policy.model_dump(),
             "network": {"addresses": {host: str(self.probe_address(host)) for host in hosts}},
@@ -154,7 +155,7 @@ class Layout:
 
     def _fill_packs(self) -> None:
         """Neighbours share a pack, since they talk most. Spares are spread over all packs."""
-        spares = set(self.scenario.all_spares)
+        spares = set(self._idle)
         for hosts in self.hosts_of:
             busy = [host for host in hosts if host not in spares] or hosts
             size = math.ceil(len(busy) / self.packs) or 1
@@ -178,7 +179,7 @@ def on_this_machine(scenario: Scenario, packs: int | None = None) -> Layout:
 
 def packs_needed(scenario: Scenario) -> int:
     """0 if this machine has the cores and the memory for one process a rank."""
-    ranks, cores = scenario.job.ranks, usable_cores()
+    ranks, cores = scenario.job.all_ranks, usable_cores()
     hosts = len(scenario.hosts) + len(scenario.all_spares)
     # A step of fewer passes than the default still has all of the default's messages.
     passes = max(Workload(scenario).passes, DEFAULT_PASSES)

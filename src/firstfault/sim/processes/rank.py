@@ -169,6 +169,9 @@ class RankShell:
                     repeated = seen.Repeated(time.monotonic(), effect.rank, effect.step)
                     self._around.recorder.add(repeated)
                 self._computing = effect.step
+            case effects.Extra():
+                extra = seen.Extra(time.monotonic(), effect.replica, effect.lineage, effect.step)
+                self._around.recorder.add(extra)
             case effects.Applied():
                 self._applied(effect)
             case effects.Log():
@@ -188,7 +191,7 @@ class RankShell:
         self._around.recorder.add(
             seen.Applied(
                 time.monotonic(), step.lineage, step.view, step.step, step.members,
-                (step.rank,), (step.generation,), (step.state,),
+                (step.rank,), (step.generation,), (step.state,), step.batches,
             )
         )  # fmt: skip
         if step.view != self._applied_view:

@@ -19,7 +19,10 @@ from firstfault.sim.processes.control import Cue
 
 # For each kind that can be merged: the fields that must be equal, and those that are added up.
 _MERGES: dict[type, tuple[tuple[str, ...], tuple[str, ...]]] = {
-    Applied: (("lineage", "view", "step", "members"), ("ranks", "generations", "states")),
+    Applied: (
+        ("lineage", "view", "step", "members", "batches"),
+        ("ranks", "generations", "states"),
+    ),
     Started: (("host", "generation"), ("ranks",)),
     Exited: (("host", "generation"), ("ranks",)),
     Acked: ((), ("batches",)),

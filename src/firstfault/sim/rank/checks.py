@@ -4,6 +4,7 @@ The toy model's gradient is one integer, which has no size. So each result also 
 from its right value, and scaled by whatever error it holds. There is no calibration or witness.
 """
 
+from collections.abc import Container
 from math import nan
 from typing import Literal, NamedTuple
 
@@ -51,6 +52,7 @@ class Checks:
         self._results: list[tuple[int, bytes]] = []
         self._kept: dict[int, _Result] = {}
         self._own, self._is_mended = _Result(0, b""), False
+        self._own_error: Size | None = None
         # Seams for faults.
         self.error: Error | None = None
         self.bad_batches: dict[int, Size] = {}  # by step. Each is one replica's
@@ -59,21 +61,36 @@ class Checks:
         """On other weights than before."""
         self._results, self._kept = [], {}
 
-    def computed(self, step: int, of: int, right: int) -> int:
-        """Returns what the GPU gave. A quiet error is too small to show in the toy model."""
+    def forget(self, replicas: Container[int]) -> None:
+        """Their shares may have changed. Its own latest result stands."""
+        self._results = [each for each in self._results if each[0] not in replicas]
+        self._kept = {of: each for of, each in self._kept.items() if of not in replicas}
+        if self._replica in replicas:
+            self._results.append((self._replica, self._own.measure))
+
+    def computed(self, step: int, of: int, right: int, is_odd: bool, adds: bool = False) -> int:
+        """Returns what the GPU gave. A quiet error is too small to show in the toy model.
+
+        If it `adds` to its own gradient, `right` is the new total, and an earlier error stays.
+        """
         self._step = step
         bad, error = self.bad_batches.get(step), self._strike("gradient")
-        factor = FACTORS[bad] if bad and of == step % self._dp else 1.0
+        error = error or (self._own_error if adds and not self._is_mended else None)
+        factor = FACTORS[bad] if bad and is_odd else 1.0
         sketch = np.random.default_rng(right).normal(size=(1, SUMS))
         sketch *= factor * (FACTORS[error] if error else 1.0)
         measure = Measure(np.linalg.norm(sketch, axis=1), np.abs(sketch).max(axis=1), sketch)
         result = _Result(right + (error in ("nan", "spike")), measure.encode())
         self._results.append((of, result.measure))
         if of == self._replica:
-            self._own, self._is_mended = result, False
+            self._own, self._own_error, self._is_mended = result, error, False
         else:
             self._kept[of] = result
         return result.value
+
+    def drop_own(self) -> None:
+        """Its share is about to change."""
+        self._results = [each for each in self._results if each[0] != self._replica]
 
     def may_train_alone(self, step: int) -> bool:
         return not self.losses.bars_training_alone(step, self._memory)
@@ -81,13 +98,13 @@ class Checks:
     def updated(self, weights: int) -> int:
         return weights + bool(self._strike("weights"))
 
-    def say(self, doubt: Doubt, weights: int) -> dict[int, bytes]:
+    def say(self, doubt: Doubt, weights: int, is_idle: bool) -> dict[int, bytes]:
         own = Measure.decode(self._own.measure)
         summary = Summary(
             to_bytes(own.norms), to_bytes(own.peaks), ROUGH_NOISE,
             tuple(self._results) if doubt.repeats else (), tuple(self._kept),
             is_mended=self._is_mended, standing=self.losses.standing(self._step),
-            slips=self.losses.slips(self._step),
+            slips=self.losses.slips(self._step), is_idle=is_idle,
         )  # fmt: skip
         return {self._replica: msgspec.msgpack.encode(_Said(summary, self._kept, weights))}
 

@@ -53,7 +53,7 @@ class Rank:
         cascade_s: float = 0.005,
     ) -> None:
         self.sender = Sender(rank, generation, process)
-        self._process = Process(job, self.sender, view, host, now, cascade_s)
+        self._process = Process(job, self.sender, view, host, now, cascade_s, workload.microbatches)
         self._driver = self._process.driver
         if workload.checks_numbers:
             self._process.checks = Checks(self._process.topology, self.sender)
@@ -122,7 +122,7 @@ class Rank:
             process.allowed_s, process.noticed or device.has_timed_out, awaits=device.awaits(),
             familiar=device.familiar(), between_steps=process.between_steps,
             stepped_at_s=process.stepped_at, computed_s=process.computed_s,
-            step_computed_s=process.step_computed_s,
+            step_computed_s=process.step_computed_s, keeps_batch=bool(process.batches.total),
             comparisons=process.checks.losses.latest if process.checks else (),
         )  # fmt: skip
         progress = self._driver.progress(own)

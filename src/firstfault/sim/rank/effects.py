@@ -33,6 +33,15 @@ class Applied(Struct, frozen=True, gc=False):
     members: tuple[int, ...]  # the replicas whose gradients it holds
     state: int
     took_s: float
+    batches: tuple[int, ...] | None = None  # whose batches those were, in a job with shadows
+
+
+class Extra(Struct, frozen=True, gc=False):
+    """The rank's replica has more to do in a step than if the job had just `dp` replicas."""
+
+    replica: int
+    lineage: int
+    step: int  # as in `Applied`
 
 
 class Computing(Struct, frozen=True, gc=False):
@@ -78,5 +87,5 @@ class Exit(Struct, frozen=True, gc=False):
 
 Effect = (
     Post | Log | Computing | Applied | Loaded | ResyncBegan | Refused | Reached | Exit
-    | Save | Load | Learn
+    | Extra | Save | Load | Learn
 )  # fmt: skip

@@ -3,9 +3,13 @@
 Each microbatch goes forward through the stages, with a sum over the tensor group at each, and
 then backward. Gradients are summed over the replicas of the view. So a wrong member, step, stage
 or tensor peer gives a wrong state for ever after.
+
+Under a global batch, a replica's gradient is that of the step, times the sum of a random weight for
+each batch in its share. So the state does not depend on who computed what, and a batch that is
+left out or trained twice changes it.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from firstfault.job.spec import Job
 
@@ -26,12 +30,34 @@ def sample(step: int, replica: int, microbatch: int) -> int:
     return mix(step, replica * MICROBATCHES + microbatch)
 
 
+def weighted(gradient: int, step: int, places: Iterable[int]) -> int:
+    """The gradient of these places among the step's global batches. An odd factor loses no bit."""
+    salt = mix(step, 0xBA7C4)
+    return reduced((gradient | 1) * sum([mix(salt, place) for place in places]))
+
+
+def reduced(gradient: int) -> int:
+    """All of it that an update depends on."""
+    return gradient & _MASK
+
+
 def initial_states(job: Job) -> list[int]:
     return [initial_state(shard) for shard in range(job.tp * job.cp * job.pp)]
 
 
 def reference_step(job: Job, states: Sequence[int], step: int, members: Sequence[int]) -> list[int]:
     """Every shard's state after step number `step` (from 0), worked out with no messages."""
+    return list(map(mix, states, _gradients(job, states, step, members)))
+
+
+def reference_global_step(job: Job, states: Sequence[int], step: int, total: int) -> list[int]:
+    """The same, for a step that trains each of `total` global batches once."""
+    weight = weighted(1, step, range(total))
+    gradients = [(each | 1) * weight for each in _gradients(job, states, step, [0])]
+    return list(map(mix, states, gradients))
+
+
+def _gradients(job: Job, states: Sequence[int], step: int, members: Sequence[int]) -> list[int]:
     width = job.tp * job.cp
     gradients = [0] * len(states)
     pipelines = [
@@ -49,4 +75,4 @@ def reference_step(job: Job, states: Sequence[int], step: int, members: Sequence
                     signal = mix(signal, outputs.pop())
                     for shard in shards:
                         gradients[shard] += mix(signal, states[shard])
-    return [mix(state, gradient) for state, gradient in zip(states, gradients, strict=True)]
+    return gradients

@@ -19,6 +19,7 @@ from firstfault.rank.driver.core import Driver
 from firstfault.rank.driver.messages import Part, Word
 from firstfault.rank.fence import Sender
 from firstfault.rank.progress import START_ALLOWANCE_S
+from firstfault.sim.rank.batches import Batches
 from firstfault.sim.rank.checks import Checks
 from firstfault.sim.rank.effects import Effect, Exit, Loaded, Log, Post, Refused, StepPhase
 from firstfault.sim.rank.lines import Printer
@@ -34,8 +35,9 @@ Work = Generator[None, None, T]
 
 class Process:
     def __init__(
-        self, job: Job, sender: Sender, view: View, host: str, now: Now, cascade_s: float
-    ) -> None:
+        self, job: Job, sender: Sender, view: View, host: str, now: Now, cascade_s: float,
+        microbatches: int,
+    ) -> None:  # fmt: skip
         self.job, self.sender, self.host, self.now = job, sender, host, now
         self.topology = Topology(job)
         self.cascade_s = cascade_s  # until a peer's reset shows
@@ -50,6 +52,7 @@ class Process:
         self.step = self.weights = 0
         self.copied_step = -1  # at which it last took its state from twins
         self.gradient = self.total = 0  # its own, and the latest sum over replicas
+        self.batches = Batches(job, self.driver.replica, microbatches)
         self.checks: Checks | None = None
         self.left_out: frozenset[int] = frozenset()  # of that sum
         self.has_differed = False  # from its twins, in this step
@@ -87,6 +90,7 @@ class Process:
 
     def load(self, step: int, weights: int) -> None:
         self.step, self.weights = step, weights
+        self.driver.seat(self.batches.course.seated)
         lineage = self.driver.view.lineage
         self.effects.append(
             Loaded(self.sender.rank, self.sender.generation, lineage, step, weights)

@@ -14,9 +14,10 @@ from firstfault.rank.checkpoints import Learn, Load, Reply, Save
 from firstfault.rank.driver import effects
 from firstfault.rank.driver.group import donors_of
 from firstfault.rank.routes import address, members_of
+from firstfault.rank.shares import Share
 from firstfault.sim.rank.device import Device, Planned
-from firstfault.sim.rank.effects import Applied, Computing, Reached, ResyncBegan, StepPhase
-from firstfault.sim.rank.model import MICROBATCHES, initial_state, mix, sample
+from firstfault.sim.rank.effects import Applied, Computing, Extra, Reached, ResyncBegan, StepPhase
+from firstfault.sim.rank.model import MICROBATCHES, initial_state, mix, reduced, sample, weighted
 from firstfault.sim.rank.operations import StepOperations, plan_step
 from firstfault.sim.rank.process import CHECKPOINT_STEPS, Process, Work
 from firstfault.sim.rank.unchanged import NEWEST, pointed_at
@@ -24,6 +25,7 @@ from firstfault.sim.rank.workload import Schedule, Workload
 from firstfault.sim.traces import Worker
 
 START_SHARE = 0.2  # of `resync_s` goes on starting the process, before it looks for any state
+_OFFERS_AGAIN = effects.Begin, effects.Again, effects.Redo, effects.More, effects.Decided
 
 
 class Trainer:
@@ -39,6 +41,8 @@ class Trainer:
         self._stored: Reply | None = None
         self._began_s = self._due_s = self._computed_before_s = 0.0
         self._pace = 1.0  # the share of their times that its passes take
+        self._load = 0.0  # of the rounds that it has timed, as `Batches.load_of` gives it
+        self._right = 0  # its own gradient, as a sound GPU computes it
         # Seams for faults.
         self.slowdown = 1.0
         self.raises_at = self.stalls_at = inf
@@ -69,18 +73,23 @@ class Trainer:
         process, driver = self._process, self._driver
         restored = yield from self._restore() if driver.restores else self._start_up()
         answer = yield from process.ask(driver.start(restored))
-        while isinstance(answer, effects.Begin | effects.Again | effects.Redo | effects.Decided):
+        while isinstance(answer, _OFFERS_AGAIN):
             if isinstance(answer, effects.Decided):
                 members = tuple([r for r in answer.members if r not in process.left_out])
-                yield from self._apply(answer.step, answer.view, members)
+                batches = process.batches.decided(members, answer.joined)
+                driver.seat(process.batches.course.seated)
+                yield from self._apply(answer.step, answer.view, members, batches)
                 process.asked += driver.applied()
                 if answer.stop:
                     break
-            if isinstance(answer, effects.Redo):
-                yield from self._repeat(answer)
+            if isinstance(answer, effects.More):
+                yield from self._do_more(answer.step)
             else:
-                self._begin_attempt(answer)
-            process.gradient = yield from self._attempt(answer.step)
+                if isinstance(answer, effects.Redo):
+                    yield from self._repeat(answer)
+                else:
+                    self._begin_attempt(answer)
+                process.gradient = yield from self._attempt(answer.step)
             process.become("running")
             answer = yield from process.ask(driver.offer())
         if isinstance((yield from process.ask(driver.leave(save=True))), effects.Alone):
@@ -94,11 +103,31 @@ class Trainer:
             if repeat.of != self._worker.replica:
                 yield from self._attempt(order.step, repeat.of)
 
+    def _do_more(self, step: int) -> Work[None]:
+        """The batches that it has been dealt go through the pipeline in a round of their own."""
+        process = self._process
+        if (dealt := process.batches.take_dealt()) is None:
+            return
+        (share, adds), self._due_s = dealt, process.now.mono_s
+        if share:
+            self._tell_of_extra_work(step)
+        right = (yield from self._rounds(step, share)) + self._right * adds
+        if process.checks:
+            process.checks.drop_own()
+        process.gradient = self._result(step, self._worker.replica, right, adds)
+        yield from process.while_hung()
+
+    def _tell_of_extra_work(self, step: int) -> None:
+        if self._process.shard == 0:
+            lineage = self._driver.view.lineage
+            self._process.effects.append(Extra(self._worker.replica, lineage, step + 1))
+
     def _begin_attempt(self, answer: effects.Begin | effects.Again | effects.Decided) -> None:
         process, costs, step = self._process, self._workload.costs, answer.step
         step_s, is_warm_up = process.job.timing.step_s, getattr(answer, "warm_up", False)
         if process.checks:
             process.checks.begin()
+        process.batches.open(step)
         if process.has_differed:
             process.has_differed, self._joined_at = False, step
         process.is_warming_up, self._due_s = is_warm_up, process.now.mono_s
@@ -107,6 +136,8 @@ class Trainer:
         else:
             self._pace = 1 - costs.reduce_s / step_s
             process.become("running")
+            if process.batches.load_of(process.batches.share) > 1:
+                self._tell_of_extra_work(step)
             if step != self._joined_at:  # or its first copy for this step was in vain
                 process.effects.append(Computing(process.sender.rank, step))
             if step == process.copied_step:  # it has missed the pauses that came before this step
@@ -181,24 +212,52 @@ class Trainer:
         if step >= self.stalls_at:
             self.struck_by.append("storage_stall")
             process.hung.add("storage")
-        schedule, times_s = self._workload.step(step, self._worker, process.host)
-        operations = self._plan(schedule)
-        self._device.begin(operations.queue, self._attempts)
-        self._attempts += 1
-        yield from self._pause(step)
-        self._began_s, self._computed_before_s = process.now.mono_s, process.computed_s
-        gradient = yield from self._passes(step, of, operations, times_s)
-        if process.checks:
-            gradient = process.checks.computed(step, of, gradient)
-            if self._updated_at == step:  # by now its checkpoint is saved
-                process.weights, self._updated_at = process.checks.updated(process.weights), -1
-        if process.job.elastic and not operations.passes[-1]:
-            yield from self._device.run(0)
+        right = yield from self._rounds(step, self._share_of(of), opens=True)
+        gradient = self._result(step, of, right)
+        if process.checks and self._updated_at == step:  # by now its checkpoint is saved
+            process.weights, self._updated_at = process.checks.updated(process.weights), -1
         if process.holds_at == "allreduce":
             yield from self._hold("allreduce")
         if process.job.elastic:
             yield from process.while_hung()
         return gradient
+
+    def _share_of(self, replica: int) -> Share:
+        batches = self._process.batches
+        return batches.share if replica == self._worker.replica else batches.share_of(replica)
+
+    def _result(self, step: int, of: int, right: int, adds: bool = False) -> int:
+        """What its GPU gives."""
+        batches, checks = self._process.batches, self._process.checks
+        right = reduced(right) if batches.total else right
+        if of == self._worker.replica:
+            self._right = right
+        if checks is None:
+            return right
+        return checks.computed(step, of, right, batches.holds_the_odd_one(self._share_of(of)), adds)
+
+    def _rounds(self, step: int, share: Share, opens: bool = False) -> Work[int]:
+        """A larger share has more passes, not longer ones. Returns its gradient."""
+        process, batches, gradient = self._process, self._process.batches, 0
+        load = 1.0 if process.is_warming_up else batches.load_of(share)
+        rounds = max(1, round(load)) if share else 0
+        schedule, times_s = self._workload.step(step, self._worker, process.host)
+        operations = self._plan(schedule)
+        if load != 1:
+            times_s = [time_s * load / rounds for time_s in times_s]
+        for number in range(rounds):
+            self._device.begin(operations.queue, self._attempts)
+            self._attempts += 1
+            if opens and not number:
+                yield from self._pause(step)
+                self._began_s, self._computed_before_s = process.now.mono_s, process.computed_s
+                self._load = 0.0
+            of = 0 if batches.total else share[0]
+            gradient = yield from self._passes(step, of, operations, times_s)
+            self._load += load / rounds
+            if process.job.elastic and not operations.passes[-1]:
+                yield from self._device.run(0)
+        return weighted(gradient, step, share) if batches.total else gradient
 
     def _plan(self, schedule: Schedule) -> StepOperations:
         process, known = self._process, self._operations
@@ -276,7 +335,9 @@ class Trainer:
         if process.job.elastic and not workload.computes_unseen:
             process.move()
 
-    def _apply(self, step: int, view: int, members: tuple[int, ...]) -> Work[None]:
+    def _apply(
+        self, step: int, view: int, members: tuple[int, ...], batches: Share | None = None
+    ) -> Work[None]:
         process = self._process
         while process.device_dead:
             yield from process.idle()
@@ -286,11 +347,11 @@ class Trainer:
         process.step, process.weights = step, mix(process.weights, process.total)
         self._updated_at = step
         process.stepped_at, took_s = process.now.mono_s, process.now.mono_s - self._began_s
-        process.step_computed_s = process.computed_s - self._computed_before_s
+        process.step_computed_s = (process.computed_s - self._computed_before_s) / (self._load or 1)
         process.effects.append(
             Applied(
                 sender.rank, sender.generation, lineage, step, view, members, process.weights,
-                took_s,
+                took_s, batches,
             )
         )  # fmt: skip
         if process.gpu == 0:

@@ -4,14 +4,16 @@ Forming it, a reduction and a copy of the state each take the time that the work
 spends that time before it sends, so a twin that dies meanwhile still spoils the operation.
 """
 
-from collections.abc import Generator, Iterable
+from collections.abc import Callable, Generator, Iterable, Mapping
+from functools import partial
 from math import inf
 
 from firstfault.job.channels import label, pair_channel
 from firstfault.rank.driver import effects
-from firstfault.rank.driver.doubt import NO_DOUBT
+from firstfault.rank.driver.doubt import NO_DOUBT, Doubt
 from firstfault.rank.numbers.losses import ALONE
 from firstfault.rank.routes import Address, address
+from firstfault.sim.rank.batches import encode
 from firstfault.sim.rank.effects import Post, Reached
 from firstfault.sim.rank.messages import Chunk, Reset
 from firstfault.sim.rank.process import Process
@@ -22,6 +24,7 @@ ABORT_SHARE = 0.5  # of the time to form a group goes on ending the last, before
 
 _Job = Generator[float, None, None]  # yields when it next wants to run
 _Key = tuple[str, int]  # a channel and a seq
+_FOR_ALL = -1  # in place of the replica that has said something
 
 
 class Twins:
@@ -97,6 +100,14 @@ class Twins:
         self.is_mismatched = process.mismatches and bool(route.gather or route.up)
         while self.is_mismatched:
             yield inf
+        present, left_out = self._driver.routes.members, asked.doubt.left_out
+        present = tuple([r for r in present if r not in left_out]) if left_out else present
+        if process.batches.is_due(asked) and not (yield from self._shares_fit(asked, present)):
+            anew = Doubt(deals=asked.doubt.deals + 1)
+            process.asked += self._driver.reduced(asked.group, doubt=anew)
+            return
+        counts = process.batches.counts(present)
+        total *= counts and self._driver.replica not in left_out
         yield from self._spend(self._costs.reduce_s)
         if process.checks and not (route.ends or process.checks.may_train_alone(asked.step)):
             process.log(process.printer.raised(f"RuntimeError: {ALONE}"))
@@ -104,8 +115,8 @@ class Twins:
             process.exit(1)
             return
         if process.checks:
-            total *= self._driver.replica not in asked.doubt.left_out
-            self._said.setdefault(key, {}).update(process.checks.say(asked.doubt, process.weights))
+            own = process.checks.say(asked.doubt, process.weights, is_idle=not counts)
+            self._said.setdefault(key, {}).update(own)
         self._send(asked.group, route.first, key, total)
         total += yield from self._receive(asked.group, key, route.gather)
         if route.up:
@@ -125,9 +136,46 @@ class Twins:
             process.left_out, process.changes = asked.doubt.left_out, process.changes + 1
         process.asked += self._driver.reduced(asked.group, digest, doubt=doubt)
 
+    def _shares_fit(
+        self, asked: effects.Reduce, present: tuple[int, ...]
+    ) -> Generator[float, None, bool]:
+        batches, checks = self._process.batches, self._process.checks
+        deal = partial(batches.deal, left_out=asked.doubt.left_out)
+        dealt = yield from self._exchange(asked, batches.say(present), deal)
+        changed = batches.hear(dealt, present)
+        if checks:  # in a new group, any twin may have another share than it had
+            checks.forget(changed if asked.doubt.repeats else range(self._process.job.dp))
+        return not changed
+
+    def _exchange(
+        self,
+        asked: effects.Reduce | effects.Lend,
+        own: bytes,
+        conclude: Callable[[Mapping[int, bytes]], bytes],
+    ) -> Generator[float, None, bytes]:
+        """What each twin says goes up the sum's tree, and only the conclusion comes down."""
+        route, group = self._driver.routes.data, asked.group
+        key = route.channel, -asked.step - 1
+        said = self._said.setdefault(key, {})
+        said[self._driver.replica] = own
+        self._send(group, route.first, key, 0, {self._driver.replica: own})
+        yield from self._receive(group, key, route.gather)
+        if route.up:
+            self._send(group, route.up, key, 0)
+            yield from self._receive(group, key, (route.up[0][1],))
+        result = said[_FOR_ALL] if route.up else conclude(said)
+        self._send(group, route.down, key, 0, {_FOR_ALL: result})
+        del self._inbox[key], self._said[key]
+        return result
+
     def _lend(self, asked: effects.Lend) -> _Job:
         """A batch of the toy model is only its number."""
+        batches = self._process.batches
         yield from self._spend(self._costs.reduce_s)
+        if not batches.is_plain:
+            lends = any(repeat.of == self._driver.replica for repeat in asked.repeats)
+            own = encode(batches.share) if lends else b""
+            batches.borrow((yield from self._exchange(asked, own, batches.lend)))
         self._process.asked += self._driver.reduced(asked.group)
 
     def _serve(self, asked: effects.Serve) -> _Job:
@@ -141,13 +189,19 @@ class Twins:
             yield from self._spend(takes_s)
             while process.device_dead:
                 yield inf
-            self._send(asked.group, (to,), (channel, seq), value)
+            sends_course = not (seq or asked.share or process.batches.is_plain)
+            course = {_FOR_ALL: process.batches.dump()} if sends_course else None
+            self._send(asked.group, (to,), (channel, seq), value, course)
         process.asked += self._driver.served(asked.group, asked.to)
 
     def _fetch(self, asked: effects.Fetch) -> _Job:
         process = self._process
         yield from self._spend(self._costs.weights_s)
-        process.load(asked.step, (yield from self._from_donors(asked, 0)))
+        weights = yield from self._from_donors(asked, 0)
+        first = pair_channel("copy", asked.donors[0], process.sender.rank), 0
+        if course := self._said.pop(first, None):
+            process.batches.load(course[_FOR_ALL])
+        process.load(asked.step, weights)
         process.copied_step = asked.step
         process.asked += self._driver.loaded(asked.group)
         yield from self._spend(self._costs.copy_s - self._costs.weights_s)
@@ -180,9 +234,13 @@ class Twins:
         while self._process.now.mono_s < until_s:
             yield until_s
 
-    def _send(self, group: int, to: tuple[Address, ...], key: _Key, value: int) -> None:
+    def _send(
+        self, group: int, to: tuple[Address, ...], key: _Key, value: int,
+        said: dict[int, bytes] | None = None,
+    ) -> None:  # fmt: skip
+        """By default it passes on all that has been said under this key."""
         if to:
-            said = dict(self._said[key]) if key in self._said else None
+            said = said or (dict(self._said[key]) if key in self._said else None)
             chunk = Chunk(self._process.sender, group, *key, value, said)
             self._process.effects.append(Post(to, chunk))
 

@@ -46,6 +46,8 @@ class Workload:
     def __init__(self, scenario: Scenario) -> None:
         self._scenario, self._timing = scenario, scenario.timing
         self._recording = scenario.recording
+        # An unchanged script has all its replicas in every step, so its batch is fixed anyway.
+        self.microbatches = (scenario.job.microbatches or 0) * scenario.job.elastic
         self._first_workers = _first_workers(scenario) if self._recording else {}
         step_s, passes = self._timing.step_s, self._timing.passes
         reduce_s = 0.0 if self._recording else REDUCE_SHARE * step_s  # a trace's steps stand
@@ -109,7 +111,7 @@ class Workload:
 
 def _first_workers(scenario: Scenario) -> dict[str, Worker]:
     topology = Topology(scenario.spec())
-    ranks = {host: topology.ranks_at(place)[0] for place, host in enumerate(scenario.hosts)}
+    ranks = {host: topology.ranks_at(place)[0] for place, host in enumerate(topology.job.hosts)}
     return {host: Worker(topology.replica(r), topology.stage(r)) for host, r in ranks.items()}
 
 

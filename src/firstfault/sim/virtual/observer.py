@@ -16,7 +16,7 @@ from firstfault.sim.virtual.scheduler import Timer
 
 TOGETHER_S = 0.02  # ranks that apply a step this close together share one observation
 
-_StepKey = tuple[int, int, int, tuple[int, ...]]
+_StepKey = tuple[int, int, int, tuple[int, ...], tuple[int, ...] | None]
 
 
 class RunObserver:
@@ -79,7 +79,8 @@ class RunObserver:
             self.cue(self._injector.acked, batch.host)
 
     def applied(self, step: effects.Applied) -> None:
-        now_s, key = self._scheduler.now_s, (step.lineage, step.view, step.step, step.members)
+        now_s = self._scheduler.now_s
+        key = step.lineage, step.view, step.step, step.members, step.batches
         rows = self._applying.get(key)
         if rows and now_s - rows[0][0] > TOGETHER_S:
             self._flush(key)
@@ -102,4 +103,4 @@ class RunObserver:
 
     def _flush(self, key: _StepKey) -> None:
         times, ranks, generations, states = zip(*self._applying.pop(key), strict=True)
-        self.history.add(seen.Applied(times[-1], *key, ranks, generations, states))
+        self.history.add(seen.Applied(times[-1], *key[:4], ranks, generations, states, key[4]))

@@ -123,6 +123,8 @@ class RankProcess(Process):
                 if effect.step <= self._computing:
                     world.observer.add(seen.Repeated, self.rank, effect.step)
                 self._computing = effect.step
+            case effects.Extra():
+                world.observer.add(seen.Extra, effect.replica, effect.lineage, effect.step)
             case effects.Applied():
                 world.observer.applied(effect)
                 if effect.view != self._applied_view:
