@@ -10,7 +10,7 @@ Of `dp + k` replicas, at most `dp` are *seated*. The job's state lists them, in 
 """
 
 from bisect import bisect_left
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from functools import lru_cache
 
 from firstfault.job.spec import Job
@@ -45,6 +45,12 @@ def is_seated(seated: Seated, replica: int) -> bool:
     return seated[(at := bisect_left(seated, replica)) : at + 1] == (replica,)
 
 
+def first_writer(seated: Seated, working: Sequence[int]) -> int | None:
+    """Of checkpoints: the first of them that has a seat, or else the first."""
+    with_seats = (each for each in working if not seated or is_seated(seated, each))
+    return next(with_seats, working[0] if working else None)
+
+
 def principal(job: Job, seated: Seated, replica: int, step: int) -> int:
     """Whose work a replica does in this step. A seated one does its own."""
     if is_seated(seated, replica):
@@ -59,6 +65,12 @@ def counted(job: Job, seated: Seated, present: Collection[int], step: int) -> di
     for shadow in sorted(set(present).difference(seated)):
         doers.setdefault(principal(job, seated, shadow, step), shadow)
     return {doer: of for of, doer in doers.items()}
+
+
+def shadows(job: Job, seated: Seated, present: Collection[int], step: int) -> dict[int, int]:
+    """The rest of them, likewise."""
+    rest = set(present).difference(counted(job, seated, present, step))
+    return {each: principal(job, seated, each, step) for each in rest}
 
 
 @lru_cache(maxsize=1)

@@ -50,7 +50,7 @@ from firstfault.rank.driver.tree import Exchange, Reduction
 from firstfault.rank.fence import Fence, Sender, outdated
 from firstfault.rank.progress import Progress
 from firstfault.rank.routes import Routes, twins_that_left
-from firstfault.rank.seats import Seated, is_seated
+from firstfault.rank.seats import Seated, first_writer, is_seated
 
 RESEND_S = 0.5
 MAX_EARLY_MESSAGES = 1024
@@ -130,6 +130,11 @@ class Driver:
     def writer(self) -> int | None:
         """The replica that does, unless a regroup has yet to settle that."""
         return self._stepping.writer
+
+    def would_write_before(self, replica: int) -> bool:
+        """Whether its own replica comes before that one, in the order of writers."""
+        both = sorted([self.replica, replica])
+        return first_writer(self._state.seated, both) == self.replica
 
     @property
     def has_no_seat(self) -> bool:

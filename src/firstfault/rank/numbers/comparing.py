@@ -19,6 +19,7 @@ EXACT_NOISE, ROUGH_NOISE = 1e-5, 3e-3  # floors: in 32 bits on a host, and on a 
 MOST_NOISE = 0.05  # in most tensors. With more, a wrong gradient could pass for a sound one
 REACH_TIMES = 3.0  # what shakes have moved a tensor by. Sound kernels were up to once that apart
 FAR = 0.7  # of a whole gradient's norm, which is beyond rounding
+EXACT_FAR = 0.03  # the same in 32 bits on a host, where no tensor was seen over 0.018 apart
 GROSS = 3.0  # and this is beyond most other batches too
 
 

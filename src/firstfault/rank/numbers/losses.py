@@ -26,6 +26,7 @@ class Losses:
         self._kept: dict[tuple[str, int, int], Comparison] = {}
         self._slips: dict[int, int] = {}  # by step
         self._losing_step = -1
+        self._unconfirmed: Comparison | None = None  # that it has lost as a shadow
         self._is_convicted = False
 
     @property
@@ -59,6 +60,10 @@ class Losses:
         """Returns those that are new. A step's later reviews find them all again."""
         own = (each for each in review.losses if each.replica == self._replica)
         found = [self.comparison(loss, review, step, batches, name) for loss in own]
+        if stray := review.strays.get(self._replica):
+            self._unconfirmed = self.comparison(stray, review, step, batches, name)
+        if self._unconfirmed and self._replica in review.confirmed:
+            found.append(self._unconfirmed)
         self._is_convicted |= any(each.is_lasting and each.wrong_results > 1 for each in found)
         self._losing_step = step if self._replica in review.losing else -1
         if count := review.slips[self._replica]:

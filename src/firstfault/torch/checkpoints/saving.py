@@ -203,7 +203,7 @@ class Checkpoints:
         if (means := self._folder.read_shared(view, self._origin)) is not None:
             return means
         sharers = self._folder.late_replicas(view, self._origin)
-        read = [self._replica] if replicas == self._runtime.job.dp else sharers
+        read = [self._replica] if replicas == self._runtime.job.seats else sharers
         files = filter(None, (self._folder.read_late(view, self._origin, each) for each in read))
         lates = (msgspec.msgpack.decode(data, type=Late) for data in files)
         return mean_metrics(late.metrics for late in lates) if sharers else None

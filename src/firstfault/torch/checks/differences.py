@@ -47,8 +47,9 @@ class Differences:
 
     def succeeds_the_writer(self, order: effects.Differs) -> bool:
         """If so, its save of that step is to replace the odd writer's."""
-        runtime = self._runtime
-        if is_so := runtime.driver.writes_checkpoints and min(order.replicas) < runtime.replica:
+        driver = self._runtime.driver
+        was_second = not all(map(driver.would_write_before, order.replicas))
+        if is_so := driver.writes_checkpoints and was_second:
             self._checkpoints.doubted_step = order.step
         return is_so
 

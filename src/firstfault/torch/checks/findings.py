@@ -38,7 +38,7 @@ class Findings:
                 f"rank {lost.rank}'s gradient for batch {lost.batch} of step {lost.step} {what}, "
                 "and is not applied"
             )
-        if review.losses:
+        if review.losses or review.confirmed:
             self._runtime.position.publish(comparisons=self.losses.latest)
 
     def check_may_train_alone(self, step: int, memory: Memory) -> None:

@@ -15,7 +15,7 @@ from firstfault.torch.transport.runtime import Runtime
 
 class Attempt:
     def __init__(self, runtime: Runtime, point: CommitPoint) -> None:
-        self._replica, self._position = runtime.replica, runtime.position
+        self._replica, self._position, self._job = runtime.replica, runtime.position, runtime.job
         self._point, self._state, self._devices = point, point.state, point.state.devices()
         self.batch = 0  # the replica's own
         self.randomness = Randomness.now(self._devices)  # at its top
@@ -38,13 +38,20 @@ class Attempt:
             dealer.at_top(self._point.course)
             self.batch = next(iter(dealer.batches), -1)
         else:
-            self.batch = self.dealt()[self._replica]
+            self.batch = self._point.course.deal([self._replica], self._job)[self._replica]
+
+    @property
+    def is_a_shadow(self) -> bool:
+        """Unless it comes to cover for its principal."""
+        seated = self._point.course.seats_now(self._job)
+        return bool(seated) and self._replica not in seated
 
     def dealt(self) -> dict[int, Any]:
-        course, dealer, own = self._point.course, self._point.dealer, self._replica
+        course, dealer = self._point.course, self._point.dealer
+        members = course.seats_now(self._job) or (*course.dealt, self._replica)
         if dealer:
-            return {each: dealer.batches_of(each) for each in (*course.dealt, own)}
-        return course.deal({*course.dealt, own})
+            return {each: dealer.batches_of(each) for each in members}
+        return course.deal(members, self._job)
 
     def inputs(self, is_at_top: bool) -> Inputs:
         """The replica's own."""

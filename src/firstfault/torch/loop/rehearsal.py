@@ -70,12 +70,13 @@ class Rehearsal:
             self._scratch.note(Event.UNVERIFIED, why)
         if self._is_resuming:
             self._scratch.note(Event.RESUMED)
-        if not runtime.driver.restores and runtime.replica in last.members:
+        is_a_shadow = runtime.driver.has_no_seat and not self._point.numbers.is_new
+        if not runtime.driver.restores and (runtime.replica in last.members or is_a_shadow):
             self._scratch.note(Event.REJOINED)
 
     def _bring_on_faults(self, number: int, at: int) -> None:
         runtime, replica = self._runtime, self._runtime.replica
-        if at == KILL_AT and replica == runtime.job.dp - 1:
+        if at == KILL_AT and replica == runtime.job.seats - 1:
             fault = f"replica {replica} was killed at step {number}"
             why = "this is a rehearsal"
         elif at == RESTART_AT:

@@ -1,16 +1,16 @@
 """What a rank sends its twins with its gradient, and what it takes from theirs once that counts."""
 
-from collections import OrderedDict
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from enum import IntFlag
-from typing import Any, TypeVar
+from typing import Any
 
 import torch
 from msgspec.structs import replace
 
+from firstfault.rank import seats
 from firstfault.rank.driver import effects
 from firstfault.torch.checkpoints.saving import Checkpoints
-from firstfault.torch.checks import division
+from firstfault.torch.checks import division, standby
 from firstfault.torch.checks.clipping import Probes
 from firstfault.torch.checks.guards import Guards
 from firstfault.torch.checks.same_data import SameData, SameItems
@@ -20,7 +20,7 @@ from firstfault.torch.loop.attempt import Attempt
 from firstfault.torch.loop.commit import CommitPoint
 from firstfault.torch.loop.course import FIRST_CHECKS, Ending
 from firstfault.torch.loop.dealer import totals_differ
-from firstfault.torch.loop.step import Step
+from firstfault.torch.loop.step import OrEarlier, Step
 from firstfault.torch.loop.work import check_is_unscaled
 from firstfault.torch.refusal import RefusalError
 from firstfault.torch.state import snapshot
@@ -28,30 +28,12 @@ from firstfault.torch.state.randomness import Randomness
 from firstfault.torch.transport.averaging import Offer, Place
 from firstfault.torch.transport.runtime import Runtime
 
-K = TypeVar("K")
-V = TypeVar("V")
-
 
 class Ask(IntFlag):
     """What any rank may ask of all, with its vote on a step."""
 
     STOP = 1
     REFUSE = 2
-
-
-class _OrEarlier(dict[K, V]):
-    """A line that counts on a key can read it: a metric in a warm-up, or a witness's batch."""
-
-    def __init__(self, present: dict[K, V], earlier: dict[K, V]) -> None:
-        super().__init__(present)
-        self._earlier = earlier
-
-    def __missing__(self, key: K) -> V:
-        return self._earlier[key]
-
-    def __reduce__(self) -> tuple[type, tuple[()], None, None, Iterator[tuple[K, V]]]:
-        """The script may keep it in its state, which must be plain."""
-        return OrderedDict, (), None, None, iter(self.items())
 
 
 class Reports:
@@ -78,15 +60,19 @@ class Reports:
         """Only if all can, since twins may be drawing alike on purpose."""
         then, course, runtime = self._updates.expected, self._point.course, self._runtime
         is_due = then is not None and (then.loop, then.step) == (course.loop, course.step)
-        if then and is_due and then.randomness.keys() == set(range(runtime.job.dp)):
-            own = Randomness(*snapshot.unpack(then.randomness[runtime.replica]))
+        seated = course.seats_now(runtime.job)
+        drawn = sorted(then.randomness.items()) if then and is_due else []
+        if len(drawn) == (len(seated) or runtime.job.dp):
+            at = runtime.replica  # seats are dealt afresh, and the states go with the batches
+            at = seats.principal(runtime.job, seated, at, course.step) if seated else at
+            own = Randomness(*snapshot.unpack(drawn[at][1]))
             own.restore(self._state.devices())
 
     def end_warm_up(self, step: Step, attempt: Attempt) -> None:
         """It has no twins, so it is given their latest means."""
         means, own = self._point.course.shared_last, self._point.metrics | attempt.metrics
         shared = {name: means.get(name, value) for name, value in own.items()}
-        step.shared, step.reduced = _OrEarlier(shared, means), True
+        step.shared, step.reduced = OrEarlier(shared, means), True
         self._guards.close_passes(counts=True)
 
     def offer(
@@ -143,10 +129,13 @@ class Reports:
         view, is_saved = self._runtime.driver.view, self._checkpoints.has_begun(step.number)
         if pack := point.numbers.decided(is_saved):
             self._checkpoints.note_next(view, step.number, pack)
-        if not attempt.repeat:
-            self._state.own.count()
+        self._check_standby(step)
         reports = dict(zip(decided.members, average.reports, strict=True))
         left_out = [replica for replica, report in reports.items() if report.place.is_left_out]
+        if self._runtime.replica not in left_out:
+            self._state.own.count()
+        elif not attempt.repeat:  # a shadow
+            self._state.own.put_back()
         places = {replica: each.place for replica, each in reports.items() if each.place.counts}
         self.same_items.compare([p.items for p in places.values()], not point.numbers.unverified)
         course.asks_for_size |= division.was_asked_for()
@@ -159,28 +148,33 @@ class Reports:
         dealer = point.dealer
         if dealer and sum(each.batches for each in places.values()) != dealer.total:
             raise totals_differ()
-        used: dict[int, Any]
-        used = course.use(decided.members, decided.joined, left_out, dealer.total if dealer else 0)
+        if dealer:
+            course.deals_homes = dealer.deals_homes
+        used: dict[int, Any] = course.use(
+            decided.members,
+            decided.joined,
+            left_out,
+            dealer.total if dealer else 0,
+            self._runtime.job,
+        )
         if dealer:
             used = {replica: dealer.batches_of(replica) for replica in used}
-            course.deals_homes = dealer.deals_homes
 
         def leave_out() -> None:
-            step.batches = {r: batch for r, batch in used.items() if reports[r].place.counts}
-            if self._runtime.replica not in step.batches:  # as a witness is not
-                own = () if dealer else step.batch
-                step.batches = _OrEarlier(step.batches, {self._runtime.replica: own})
+            counted = {r: batch for r, batch in used.items() if reports[r].place.counts}
+            step.list_members(counted, self._runtime.replica)
             step.shared = average.metrics()
 
         if point.withheld:
-            step.batches, step.shared = used, point.withheld.plain.metrics()
+            step.list_members(used, self._runtime.replica)
+            step.shared = point.withheld.plain.metrics()
             point.withheld.show(average, leave_out)
         else:
             leave_out()
             average.put_back()
         self._guards.close_passes(counts=True)
         self._state.settle()
-        step.reduced, step.replica = True, self._runtime.replica
+        step.reduced = True
         drawn = {replica: each.randomness for replica, each in places.items() if each.randomness}
         update = Update(loop=course.loop, step=step.number, randomness=drawn, shared=step.shared)
         self._updates.reduced(self._state, average.offer.parameters, update, is_saved)
@@ -198,6 +192,14 @@ class Reports:
         if decided.flags & Ask.REFUSE:
             return "refused"
         return "asked" if decided.flags & Ask.STOP else None
+
+    def _check_standby(self, step: Step) -> None:
+        course, numbers, runtime = self._point.course, self._point.numbers, self._runtime
+        if numbers.is_verified:
+            course.matched_in = course.loop
+        elif runtime.job.standby and course.matched_in != course.loop:
+            may_read_it = step.batch_was_asked_for or runtime.topology.shards > 1
+            standby.check_unverified(numbers.unverified, may_read_it or bool(course.asks_for_batch))
 
     def renew_last(self, step: Step | None) -> None:
         """The lines after the loop may read it, and this process may have missed the job's last."""
