@@ -489,7 +489,7 @@ def test_so_does_one_whose_items_have_noise():
     assert read(process(make(), state=own.counted), 1, take=unlabelled) == [5]
 
 
-@pytest.mark.xfail(strict=True, reason="nothing can look into workers, and noise never repeats")
+@pytest.mark.filterwarnings("ignore:reading changes the data set")
 def test_so_does_one_whose_noisy_items_come_from_workers_that_persist():
     class Noisy(Crops):
         def __getitem__(self, at):

@@ -25,7 +25,11 @@ def condition_of(found: Ordering) -> Condition:
     roots = {"": source}
     if dataloaders.is_indexed(source):
         roots = {".dataset": source.dataset, ".collate_fn": source.collate_fn}
-    seen = Survey(roots | found.variables(), Cover((), kinds=(torch.nn.Module, Counts)), ())
+    return condition_of_all(roots | found.variables())
+
+
+def condition_of_all(roots: dict[str, object]) -> Condition:
+    seen = Survey(roots, Cover((), kinds=(torch.nn.Module, Counts)), ())
     return {name: seen.value(name) + seen.plain.get(name, b"") for name in seen.depths}
 
 

@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 
 import torch
 
-from firstfault.torch.state import dataloaders, digests, draws, edits, trails
+from firstfault.torch.state import dataloaders, digests, draws, edits, trails, workers
 from firstfault.torch.state.ordering import Ordering
 from firstfault.torch.state.trails import Trail
 
@@ -54,6 +54,7 @@ class Place(NamedTuple):
     first: tuple[torch.Tensor, ...] = ()
     generators: tuple[torch.Tensor, ...] = ()
     order: torch.Tensor | None = None
+    worker_passes: int = 0  # the first so many have changed the data set in workers that persist
 
 
 class Failure(NamedTuple):
@@ -114,6 +115,7 @@ class Pass:
     def open(self) -> None:
         source = self._source
         dataloaders.keep_in_order(source)
+        workers.drop_unwatched(source)
         dataloaders.draw_as_if_new(source)
         with self._reading():
             self.items = iter(source) if isinstance(source, Iterable) else source
@@ -198,6 +200,7 @@ class Pass:
         with ExitStack() as stack:
             stack.callback(self._note_iterators)
             stack.enter_context(self._indices.watching())
+            stack.enter_context(workers.watching(self._source, place.number))
             if place.seeds:
                 key = place.seeds[-1], place.number, self._is_opening or (place.read, place.errors)
                 # Workers that begin from a state would draw again what they drew at the start.

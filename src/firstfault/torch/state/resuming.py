@@ -30,6 +30,7 @@ class _Way(NamedTuple):
     opens_alike: bool = False  # or its state holds something from earlier passes, and is needed
     # Of each earlier pass, since a source or its workers may carry something on from those.
     earlier_items: float = 0
+    earlier_passes: int | None = None  # only the first so many
     # The parts of its items that had begun again as in the first pass, which has since been read.
     carried: tuple[int, ...] | None = None
 
@@ -73,6 +74,13 @@ class Resuming:
                     f"the state of {type(source).__name__} does not give the items that came after "
                     f"it, so its stream reads {place.read} again; if they differ only by "
                     "augmentation, write `job.stream(loader, checked=False)`",
+                    stacklevel=1,
+                )
+            if way.earlier_passes:
+                warnings.warn(
+                    f"reading changes the data set in the workers of {type(source).__name__}, so "
+                    f"its stream reads {way.earlier_passes} earlier passes again; if that changes "
+                    "only augmentation, write `job.stream(loader, checked=False)`",
                     stacklevel=1,
                 )
             if tried:
@@ -133,6 +141,10 @@ class Resuming:
             return
         if loads:
             yield from (_Way(loads=True, draws_on=True), _Way())
+        if place.worker_passes and (place.reorders or not dataloaders.keeps_workers(source)):
+            passes = place.number if place.reorders else place.worker_passes
+            yield (again := _Way(earlier_items=inf, earlier_passes=passes))
+            yield again._replace(sets_counts=True)
         yield _Way(sets_counts=True)
         if place.number and dataloaders.keeps_workers(source) and not place.reorders:
             yield from (_Way(earlier_items=1), _Way(earlier_items=inf))
@@ -140,15 +152,16 @@ class Resuming:
     def _go(self, way: _Way, wanted: trails.Trail | None) -> tuple[Pass, Any] | None:
         place = self._place
         first = _Way(earlier_items=int(place.reorders))
-        self._read_earlier(way.earlier_items, first=way.carried is not None)
+        self._read_earlier(way)
         with self._rereading():
             now, kept = self._open(way)
         is_first = True
         is_alike = all(now.condition.get(name, b"") == was for name, was in place.carried.items())
         is_alike |= way.loads and not dataloaders.is_indexed(self._source)  # its state says so
+        by_labels = is_alike and self._are_workers_alike(way)
         while True:
             is_there = now.place.read == place.read
-            if is_there and wanted and not trails.agree(now.place.trail, wanted, is_alike):
+            if is_there and wanted and not trails.agree(now.place.trail, wanted, by_labels):
                 return None
             if way.draws_on or not is_first:
                 self._draw_as_then(now.place.read, kept)
@@ -185,6 +198,12 @@ class Resuming:
                 raise item.error
             if item is END or (wanted and _begins_otherwise(now.place, place)):
                 return None if wanted else (now, END)
+
+    def _are_workers_alike(self, way: _Way) -> bool:
+        source = self._source
+        holder = source.dataset if dataloaders.is_indexed(source) else source
+        is_loaded = way.loads and hasattr(holder, "state_dict")
+        return is_loaded or way.earlier_items == inf or not self._place.worker_passes
 
     def _has_caught_up(self, item: Any, carried: tuple[int, ...]) -> bool:
         """Workers that persist augment otherwise after any resume."""
@@ -224,8 +243,9 @@ class Resuming:
             draws.set_state(generator, state)
         self._ordering.set_states({p: s for p, s in of_source.items() if p not in kept})
 
-    def _read_earlier(self, items: float, first: int) -> None:
-        for number in range(first, self._place.number if items else 0):
+    def _read_earlier(self, way: _Way) -> None:
+        items, end = way.earlier_items, way.earlier_passes or self._place.number
+        for number in range(way.carried is not None, end if items else 0):
             earlier = Pass(
                 self._source, Place(number=number, seeds=self._place.seeds), self._on_pass
             )

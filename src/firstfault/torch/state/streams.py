@@ -17,7 +17,7 @@ from torch.overrides import TorchFunctionMode
 
 from firstfault.torch import skeleton
 from firstfault.torch.refusal import RefusalError
-from firstfault.torch.state import dataloaders, draws, randomness, readers, trails
+from firstfault.torch.state import dataloaders, draws, randomness, readers, trails, workers
 from firstfault.torch.state.edits import Edits
 from firstfault.torch.state.ordering import Ordering
 from firstfault.torch.state.passes import END, Failure, Pass, Place
@@ -299,11 +299,16 @@ class Stream:
             place, shuffled = self._pass.place, dict.fromkeys(self.edits.shuffled, _SHUFFLED)
             carried = place.carried | shuffled if shuffled and place.read > 1 else place.carried
             self._pass.place = place._replace(
-                carried=carried, moves=place.moves or self.edits.moves_its_data
+                carried=carried,
+                moves=place.moves or self._moves_its_data(),
+                worker_passes=workers.earlier_passes(self.source, place.number),
             )
         self.edits.shuffled.clear()
         make = self._pass.maker() if self._pass and type(item) is not Failure else None
         return _Read(item, self._pass.place if self._pass else self._counted, drawn, make)
+
+    def _moves_its_data(self) -> bool:
+        return self.edits.moves_its_data or workers.move_their_data(self.source)
 
     def _made_again(self, read: _Read) -> _Read:
         """It leaves each generator where it was, since the order may depend on those."""
