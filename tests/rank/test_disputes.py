@@ -156,11 +156,11 @@ def test_a_script_that_begins_to_differ_in_one_replica_convicts_no_host():
     assert outcomes(job) == {0: "attributed"}  # as the origin only
 
 
-@pytest.mark.xfail(strict=True, reason="a broken host that passes its tests looks the same")
-def test_a_script_that_differs_in_one_replica_for_a_while_has_no_host_set_aside():
+def test_a_script_that_differs_in_one_replica_for_a_while_is_an_origin_only_once():
+    """That sets no host aside: see `test_a_host_that_passes_its_tests_is_not_set_aside_...`."""
     job = Job(3, lambda replica, *_: 0.5 if (replica, job.step) == (0, PATROL_STEPS) else 1.0)
     patrol(job)
-    assert outcomes(job) == {}
+    assert outcomes(job) == {0: "attributed"}
 
 
 def test_a_replica_that_is_back_from_sitting_out_does_not_lose_to_a_survivors_spike():

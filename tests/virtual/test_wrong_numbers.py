@@ -29,10 +29,24 @@ def test_a_lasting_error_is_never_applied_and_its_host_is_named_within_three_ste
     assert "h2" not in outcome.final.hosts
 
 
-def test_a_host_that_passes_its_tests_stays_out_once_its_successor_matches_its_twins():
+def test_a_host_that_passes_its_tests_is_not_set_aside_for_one_verdict():
+    """A sound one, whose script has computed otherwise for a while, leaves the same evidence."""
     outcome = played(fault("wrong_numbers", "h2", hides=True), job=ONE_HOST_EACH, duration_s=40)
     (verdict,) = outcome.verdicts
-    assert (verdict.closed, verdict.fault_at_s, outcome.final.aside) == ("confirmed", None, ["h2"])
+    assert (verdict.closed, verdict.fault_at_s, outcome.final.aside) == ("replaced", None, [])
+    assert "h2" not in outcome.final.hosts
+
+
+@pytest.mark.parametrize("size", ["nan", "spike"])  # a simulated rank is no witness
+@pytest.mark.parametrize("is_broken", [True, False])
+def test_its_second_try_spoils_no_step_and_shows_whether_it_is_broken(size, is_broken):
+    lasts = {} if is_broken else {"for_s": 20.0}
+    wrong = fault("wrong_numbers", "h2", size=size, hides=True, **lasts)
+    tables = {"job": ONE_HOST_EACH | {"spares": 1}, "duration_s": 70}
+    outcome = played(wrong, fault("gpu_fatal", "h0", at_s=40.0), **tables)
+    assert outcome.final.aside == ["h0", "h2"][: 1 + is_broken]
+    assert ("h2" in outcome.final.hosts) != is_broken
+    assert outcome.cost.wrong_steps == 0
 
 
 def test_in_a_pipeline_the_replica_is_suspected_and_a_diagnosis_finds_the_host():

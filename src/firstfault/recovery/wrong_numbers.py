@@ -4,8 +4,7 @@ Its ranks say so in every heartbeat, so a coordinator that was away loses nothin
 testing it meanwhile. So its plan may wait until the job can do without it, and is never a full one.
 
 A host that was outvoted at every try may yet pass its diagnosis, and the script may be the cause.
-The host that takes its place tells which. If that one matches its twins, the first is quarantined.
-If the replica fails on other hosts too, the first is cleared.
+So it is on probation, like any other origin. If the replica fails on other hosts too, it is cleared.
 """
 
 from collections.abc import Iterator
@@ -17,9 +16,8 @@ from firstfault.attribution.verdict import Verdict
 from firstfault.effects import Now
 from firstfault.evidence.comparisons import Lost
 from firstfault.incident import Incident
-from firstfault.observe.comparisons import lost_comparisons, unverified
+from firstfault.observe.comparisons import lost_comparisons
 from firstfault.observe.roster import Roster
-from firstfault.pool.breaker import Breaker
 from firstfault.records import Plan, Record
 from firstfault.recovery.laggards import LOST_ITS_PLACE
 from firstfault.recovery.planner import Planner
@@ -44,7 +42,7 @@ class WrongNumbers:
             if verdict.findings[0].trouble != "wrong":
                 continue
             if incident.closing or incident.plan:
-                yield self._settle(incident, now)
+                yield self._settle(incident)
                 continue
             named |= state.replicas_on(verdict.hosts)
             if state.places.keys().isdisjoint(verdict.hosts):
@@ -55,7 +53,7 @@ class WrongNumbers:
             if lost.replica not in named and lost.replica not in state.view.parked:
                 yield self._rule(lost, now)
 
-    def _settle(self, incident: Incident, now: Now) -> Record | None:
+    def _settle(self, incident: Incident) -> Record | None:
         """For a host that was named alone, and has passed its diagnosis since."""
         state, verdict, number = self._state, incident.verdict, incident.number
         host, rank = verdict.hosts[0], verdict.ranks[0]
@@ -67,15 +65,7 @@ class WrongNumbers:
         recurring = (f for each in later for f in each.verdict.findings if f.trouble == "recurring")
         if any(replica in map(state.topology.replica, each.ranks) for each in recurring):
             return records.Release((host,), automatic=True, incident=number)
-        successor = state.view.holder(state.job, state.topology.place(rank))
-        if successor == host or replica in state.replicas.unproven:
-            return None
-        if not self._roster.is_heard(successor, now.mono_s) or unverified(state, self._roster):
-            return None
-        reason = f"{successor} matches its twins in the same place"
-        breaker = Breaker(state.standings, state.job, now.wall_ns)
-        aside = {host: breaker.quarantine(host, f"{verdict.summary}, and {reason}", number)}
-        return records.Close((records.Closing(number, "confirmed", reason, aside),))
+        return None
 
     def _rule(self, lost: Lost, now: Now) -> Record | None:
         state = self._state
