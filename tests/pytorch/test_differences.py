@@ -146,9 +146,21 @@ def test_weights_that_part_after_a_copy_end_the_job_with_both_causes_and_no_host
     assert [line.split()[3] for line in done.told("Verdict")] == ["node1:"]  # for its death
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new process outvotes nobody")
-def test_a_weight_that_flips_in_a_joiners_only_twin_is_not_copied_to_it(job):
-    assert all(note["weight"] < 100 for note in job(AFTER_A_COPY, "host", 1).notes)
+@pytest.mark.parametrize("cause", ["host", "untracked setting"])
+def test_a_joiner_that_differs_from_its_only_twin_takes_its_state_and_names_both_causes(job, cause):
+    """Both change the same weights of the same process. By the setting, those are the right ones."""
+    done = job(AFTER_A_COPY, cause, 1)
+    assert (done.status, [each["weight"] > 1000 for each in done.notes]) == (0, [True, True])
+    assert done.output.count("either host may have got an update wrong") == 1
+    assert [line.split()[3] for line in done.told("Verdict")] == ["node1:"]  # for its death
+
+
+@pytest.mark.parametrize("cause", ["host", "untracked setting"])
+def test_an_update_that_a_replica_makes_alone_stands_whatever_its_cause(job, cause):
+    done = job(AFTER_A_COPY.replace("counts.whole == int(sys.argv[2])", "step.number == 2"), cause)
+    assert (done.status, [each["weight"] > 1000 for each in done.notes]) == (0, [True, True])
+    assert "differed" not in done.output
+    assert [line.split()[3] for line in done.told("Verdict")] == ["node1:"]
 
 
 def test_a_joiner_that_was_sent_a_weight_as_the_passes_began_to_change_it_does_not_count(job):

@@ -3,6 +3,7 @@
 | They differ | Then |
 |---|---|
 | From a majority | The odd ones take its state. What one of them has just saved is saved again |
+| In a joiner, from its only twin | The joiner takes that state, and says that either may be wrong |
 | With no majority, as a host's error would leave them | All go back to the checkpoint |
 | Otherwise, or again after either of those | The job is refused |
 
@@ -27,6 +28,11 @@ MAX_HEALS_IN_A_ROW = 2
 OTHER_SHARD_S = 10.0  # for the shard that differs to end the job, with a message that names the key
 MAX_NAMED_KEYS = 3
 PARTED = "parted"  # the mark of a lineage that was given up for a difference
+_NO_MAJORITY = (
+    ". Only one twin has trained for longer, and a new process may lack what the script does not "
+    "track. If the script gives no cause, either host may have got an update wrong: test both, and "
+    "run the job again from an earlier checkpoint"
+)
 
 
 class Differences:
@@ -35,13 +41,13 @@ class Differences:
         self.has_copied = False  # this process, from a twin
 
     def heals(self, order: effects.Differs, course: Course) -> bool:
-        runtime = self._runtime
+        runtime, odd = self._runtime, {*order.replicas}
         if order.split or course.note_differing(order.replicas) > MAX_HEALS_IN_A_ROW:
             return False
         if runtime.replica in order.replicas and runtime.shard == 0:
             runtime.say(
                 f"replica {runtime.replica} differed from its twins after {order.step} steps, "
-                "and takes their state"
+                "and takes their state" + _NO_MAJORITY * (len({*course.dealt} - odd) == 1)
             )
         return True
 
