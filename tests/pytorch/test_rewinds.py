@@ -4,6 +4,7 @@ import copy
 import functools
 import io
 import math
+import sys
 import weakref
 
 import pytest
@@ -264,10 +265,10 @@ def test_a_later_change_of_a_large_weight_through_data_is_not_sent_to_a_joiner()
     assert at_top.tree()["Linear"]["weight"].equal(before)
 
 
-def withholding(weight, on_left_out=int):
+def withholding(weight, on_left_out=int, on_stepped_on=bool):
     offer = Offer([weight], [], None, b"", {})
     plain, clean = (Average(offer, [], {0: weight + each}, []) for each in (math.nan, 9))
-    (withheld := Withheld(plain)).show(clean, on_left_out)
+    (withheld := Withheld(plain, on_stepped_on)).show(clean, on_left_out)
     return withheld
 
 
@@ -285,19 +286,37 @@ def by_a_branch(weights, limit):
         weights[0].grad.mul_(limit / norm)
 
 
-BY_A_BRANCH = pytest.param(
-    by_a_branch, marks=pytest.mark.xfail(strict=True, reason="NaN takes none")
-)
 CLIPS = torch.nn.utils.clip_grad_norm_, torch.nn.utils.clip_grad_value_, by_hand, in_order
 
 
-@pytest.mark.parametrize("clip", [*CLIPS, BY_A_BRANCH])
+@pytest.mark.parametrize("clip", CLIPS)
 def test_the_first_update_in_place_of_a_nan_is_clipped(clip):
-    withheld, other = withholding(weight := torch.zeros(1)), torch.ones(1).mul_(2)
+    withheld = withholding(weight := torch.zeros(1), on_stepped_on=(are_exact := []).append)
+    other = torch.ones(1).mul_(2).sum()
     clip([weight], 1.0)
     torch.optim.SGD([weight], 1.0).step()
     withheld.end()
-    assert (weight.item(), other) == (pytest.approx(-1), 2)
+    assert (weight.item(), other, are_exact) == (pytest.approx(-1), 2, [True])
+
+
+@pytest.mark.parametrize(
+    "edit",
+    [
+        lambda each: by_a_branch([each], 1.0),
+        lambda each: each.grad.mul_((1 / each.grad.norm()).clamp(max=1)),
+        lambda each: each.grad.mul_(torch.tensor(0.5)),
+        lambda each: setattr(each, "grad", each.grad.clamp(-1, 1)),
+        lambda each: each.grad.double().numpy(),
+        lambda each: torch.nn.utils.clip_grad_norm_([each], 1.0) > 100,
+    ],
+)
+def test_it_is_not_applied_if_the_script_has_done_what_cannot_be_done_again(edit):
+    withheld = withholding(weight := torch.zeros(1), on_stepped_on=sys.exit)
+    edit(weight)
+    with pytest.raises(SystemExit, match="False"):
+        torch.optim.SGD([weight], 1.0).step()
+    withheld.end()
+    assert weight.item() == 0
 
 
 def test_a_nan_shows_nothing_of_a_limit_behind_a_branch():

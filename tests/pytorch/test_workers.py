@@ -85,7 +85,8 @@ def test_a_loaders_state_is_passed_over_if_its_workers_move_within_a_pass():
 
 def test_a_worker_that_is_spawned_is_looked_into_and_runs_the_scripts_own_start():
     made = loader(by_a_cursor, multiprocessing_context="spawn", worker_init_fn=start_at_100)
-    assert read(own := process(made), 9, take=unlabelled) == list(range(100, 109))
+    own = process(made)
+    assert read(own, 9, take=unlabelled) == list(range(100, 109))
     later = process(loader(by_a_cursor, worker_init_fn=start_at_100), state=own.counted)
     assert (read(later, 1, take=unlabelled), made.worker_init_fn) == ([109], start_at_100)
 

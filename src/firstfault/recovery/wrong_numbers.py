@@ -4,7 +4,7 @@ Its ranks say so in every heartbeat, so a coordinator that was away loses nothin
 testing it meanwhile. So its plan may wait until the job can do without it, and is never a full one.
 
 A host that was outvoted at every try may yet pass its diagnosis, and the script may be the cause.
-So it is on probation, like any other origin. If the replica fails on other hosts too, it is cleared.
+So it is on probation, like any origin. If the replica fails on other hosts too, it is cleared.
 """
 
 from collections.abc import Iterator

@@ -44,7 +44,7 @@ def _heard(
         within.a_call = True
         try:
             for each in target if takes_a_list else [target]:
-                if _has_memory(part := skeleton.local(each)):
+                if has_memory(part := skeleton.local(each)):
                     listener(part, (*rest, *options.values()), partial(again, each))
             return plain(target, *rest, **options)
         finally:
@@ -53,7 +53,7 @@ def _heard(
     return call
 
 
-def _has_memory(tensor: torch.Tensor) -> bool:
+def has_memory(tensor: torch.Tensor) -> bool:
     return skeleton.is_dense(tensor) and bool(torch._C._has_storage(tensor))
 
 
@@ -63,7 +63,7 @@ class Cleared:
     def __init__(self) -> None:
         self._parts: weakref.WeakKeyDictionary[Any, dict[Any, int]] = weakref.WeakKeyDictionary()
         for each in heap.instances_of(torch.Tensor):
-            if type(each) is torch.Tensor and _has_memory(each):
+            if type(each) is torch.Tensor and has_memory(each):
                 self._parts[each.untyped_storage()] = {}
         self.tops = 0  # of attempts, since it began
         self.end = overhear(("zero_", "fill_", "_foreach_zero_"), self._note).close

@@ -67,8 +67,8 @@ class _Probe:
 
     def passes(self) -> int:
         """A worker that has yet to look may have been changed by any."""
-        number = self.number.value
-        both = zip(self.begun, self.moving, strict=True)
+        number: int = self.number.value
+        both: Iterator[tuple[int, int]] = zip(self.begun, self.moving, strict=True)
         return max(n if begun in (number, -1) else max(n, number) for begun, n in both)
 
 
@@ -85,7 +85,7 @@ def watching(source: object, number: int) -> Iterator[None]:
 
 
 def drop_unwatched(source: object) -> None:
-    """As a pass opens: those that the script has started, unless they hold a state that it loaded."""
+    """As a pass opens: those that the script has started, unless they hold a loaded state."""
     for loader in _loaders(source):
         is_loaded = getattr(loader, "_initial_iter_for_state_dict", False)
         if loader.persistent_workers and not (_probe_of(loader) or is_loaded):
