@@ -32,7 +32,7 @@ class Lag:
         self._run = run
         twin = undisturbed_twin(run.scenario)
         highest = max((step.step for step in run.steps), default=0)
-        self._twin_s = _schedule(twin, highest + 1, run.end_s)
+        self._twin_s = schedule(twin, highest + 1, run.end_s)
         self.overhead_s = self._overhead_s(whole=twin.job.dp == run.job.seats)
         self.normal_step_s = (self._due_s(highest + 1) - self._due_s(1)) / max(highest, 1)
         self._times_s = [step.at_s for step in run.steps]
@@ -99,7 +99,7 @@ def undisturbed_twin(scenario: Scenario) -> Scenario:
     return validate(tables, Scenario).model_copy(update=same)
 
 
-def _schedule(twin: Scenario, steps: int, run_s: float) -> list[float]:
+def schedule(twin: Scenario, steps: int, run_s: float) -> list[float]:
     """When the twin commits each step, from the first. Past its end, steps take `step_s`."""
     # The twin can be the slower of the two, since it waits for replicas that the run dropped.
     twin = twin.model_copy(update={"duration_s": 2 * (run_s + twin.timing.collective_timeout_s)})

@@ -15,6 +15,7 @@ from firstfault.sim.checker import state, stops, verdicts, violations
 from firstfault.sim.checker.deadline import late_verdicts
 from firstfault.sim.checker.numbers import wrong_steps
 from firstfault.sim.checker.run import Judgement, Run, Step, count
+from firstfault.sim.goodput import Goodput
 from firstfault.sim.lost_time import Lag
 from firstfault.sim.scenario import Scenario
 
@@ -82,6 +83,9 @@ class Cost(Struct):
     normal_step_s: float  # the mean, with no fault
     overhead_s: float  # the part of that which was measured on this run's undisturbed steps
     wrong_steps: int = 0  # in the final state, that hold a wrong number
+    goodput: float | None = None  # see firstfault.sim.goodput, for these three
+    overhead: float = 0.0
+    step_parts_s: dict[str, float] = {}  # of the mean step with no fault
 
     def summary(self) -> str:
         lost = "no step" if self.lost_s is None else f"survivors lost {self.lost_s:z.3f} s in all"
@@ -216,7 +220,8 @@ def _incident_steps(run: Run, lag: Lag, judged: Judgement, began_s: float) -> li
 
 def _cost(run: Run, lag: Lag) -> Cost:
     wrong = (named for judged in run.judgements for named in verdicts.wrongly_named(run, judged))
-    total_s = lag.total_s()
+    total_s, goodput = lag.total_s(), Goodput(run, lag)
+    share = goodput.share()
     return Cost(
         lost_s=None if total_s is None else _round(total_s),
         replica_steps_dropped=run.dropped(run.steps),
@@ -225,6 +230,9 @@ def _cost(run: Run, lag: Lag) -> Cost:
         normal_step_s=_round(lag.normal_step_s),
         overhead_s=_round(lag.overhead_s),
         wrong_steps=wrong_steps(run),
+        goodput=None if share is None else _round(share),
+        overhead=_round(goodput.step.overhead),
+        step_parts_s={k.removesuffix("_s"): _round(s) for k, s in goodput.step._asdict().items()},
     )
 
 

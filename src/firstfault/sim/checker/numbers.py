@@ -13,6 +13,14 @@ def miscalculating(run: Run, by_s: float) -> set[str]:
     return {host for hit in hits if hit.at_s <= by_s for host in hit.targets}
 
 
+def final_steps(run: Run) -> list[Step]:
+    """Those that no rollback has discarded, in order."""
+    final: list[Step] = []
+    for step in sorted(run.steps, key=lambda each: (each.lineage, each.step), reverse=True):
+        final += [step] * (not final or step.step < final[-1].step)
+    return final[::-1]
+
+
 def wrong_steps(run: Run) -> int:
     """In the final state: those with a quiet error, and all from a gross one on."""
     differing = {
@@ -22,9 +30,7 @@ def wrong_steps(run: Run) -> int:
         for rank, state in zip(applied.ranks, applied.states, strict=True)
         if state != right[run.topology.shard(rank)]
     }
-    final: list[Step] = []
-    for step in sorted(run.steps, key=lambda each: (each.lineage, each.step), reverse=True):
-        final += [step] * (not final or step.step < final[-1].step)
+    final = final_steps(run)
     quiet = {each for hit in run.faults.values() for each in _quietly_wrong(run, hit, final)}
     return len(quiet | (differing & {(step.lineage, step.step) for step in final}))
 
@@ -33,7 +39,7 @@ def _quietly_wrong(run: Run, hit: Injected, steps: list[Step]) -> list[tuple[int
     fault, found = hit.fault, []
     if not isinstance(fault, faults.WrongNumbers) or (fault.size, fault.where) != _QUIET:
         return []
-    for step in (each for each in reversed(steps) if hit.at_s < each.at_s < hit.until_s):
+    for step in (each for each in steps if hit.at_s < each.at_s < hit.until_s):
         places = run.views[step.view].places(run.job) if step.view in run.views else {}
         ranks = (run.topology.ranks_at(places[host]) for host in hit.targets if host in places)
         replicas = {

@@ -15,15 +15,15 @@ from firstfault.rank.routes import informs_store
 from firstfault.sim.rank.effects import Post
 from firstfault.sim.rank.process import Process
 from firstfault.sim.rank.twins import Twins
-from firstfault.sim.rank.workload import Costs
+from firstfault.sim.rank.workload import Workload
 
 _WATCHED = ("dp", "vote")
 
 
 class Background:
-    def __init__(self, process: Process, costs: Costs) -> None:
+    def __init__(self, process: Process, workload: Workload) -> None:
         self._process, self._driver = process, process.driver
-        self.twins = Twins(process, costs)
+        self.twins = Twins(process, workload)
         self.is_long_wait = False  # it publishes whom it waits for only then, to keep steps cheap
         self._resend_at = self._long_at = self._time_out_at = inf
         self._moves = 0

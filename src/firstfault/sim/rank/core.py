@@ -58,7 +58,7 @@ class Rank:
         if workload.checks_numbers:
             self._process.checks = Checks(self._process.topology, self.sender)
         self._device = Device(self._process)
-        self._background = Background(self._process, workload.costs)
+        self._background = Background(self._process, workload)
         self._trainer = Trainer(self._process, self._device, workload)
         self._work = self._trainer.run()
 

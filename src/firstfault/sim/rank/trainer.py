@@ -123,7 +123,7 @@ class Trainer:
             self._process.effects.append(Extra(self._worker.replica, lineage, step + 1))
 
     def _begin_attempt(self, answer: effects.Begin | effects.Again | effects.Decided) -> None:
-        process, costs, step = self._process, self._workload.costs, answer.step
+        process, step = self._process, answer.step
         step_s, is_warm_up = process.job.timing.step_s, getattr(answer, "warm_up", False)
         if process.checks:
             process.checks.begin()
@@ -134,7 +134,7 @@ class Trainer:
         if is_warm_up:
             self._paused_after, self._pace = step, self._warm_up_s / step_s
         else:
-            self._pace = 1 - costs.reduce_s / step_s
+            self._pace = 1 - self._workload.reduce_s / step_s
             process.become("running")
             if process.batches.load_of(process.batches.share) > 1:
                 self._tell_of_extra_work(step)

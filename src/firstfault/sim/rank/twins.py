@@ -17,7 +17,7 @@ from firstfault.sim.rank.batches import encode
 from firstfault.sim.rank.effects import Post, Reached
 from firstfault.sim.rank.messages import Chunk, Reset
 from firstfault.sim.rank.process import Process
-from firstfault.sim.rank.workload import Costs
+from firstfault.sim.rank.workload import Workload
 
 NCCL_ID = bytes(128)  # only a group's first rank has anything to tell the rest
 ABORT_SHARE = 0.5  # of the time to form a group goes on ending the last, before twins can meet
@@ -28,8 +28,9 @@ _FOR_ALL = -1  # in place of the replica that has said something
 
 
 class Twins:
-    def __init__(self, process: Process, costs: Costs) -> None:
-        self._process, self._driver, self._costs = process, process.driver, costs
+    def __init__(self, process: Process, workload: Workload) -> None:
+        self._process, self._driver, self._costs = process, process.driver, workload.costs
+        self._reduce_s = workload.reduce_s
         self.number: int | None = None
         self.view = process.driver.view  # in which it formed
         self.wake_at = inf
@@ -108,7 +109,7 @@ class Twins:
             return
         counts = process.batches.counts(present)
         total *= counts and self._driver.replica not in left_out
-        yield from self._spend(self._costs.reduce_s)
+        yield from self._spend(self._reduce_s)
         if process.checks and not (route.ends or process.checks.may_train_alone(asked.step)):
             process.log(process.printer.raised(f"RuntimeError: {ALONE}"))
             process.effects.append(process.resets())
@@ -171,7 +172,7 @@ class Twins:
     def _lend(self, asked: effects.Lend) -> _Job:
         """A batch of the toy model is only its number."""
         batches = self._process.batches
-        yield from self._spend(self._costs.reduce_s)
+        yield from self._spend(self._reduce_s)
         if not batches.is_plain:
             lends = any(repeat.of == self._driver.replica for repeat in asked.repeats)
             own = encode(batches.share) if lends else b""

@@ -7,10 +7,10 @@ import random
 from collections.abc import Iterator, Sequence
 from functools import cache
 from itertools import cycle, islice
-from typing import NamedTuple
 
 from firstfault.job.topology import Topology
 from firstfault.sim.faults import BadBatch, WrongNumbers
+from firstfault.sim.rank.costs import Costs
 from firstfault.sim.rank.model import MICROBATCHES
 from firstfault.sim.scenario import DEFAULT_PASSES, LONGEST_DEFAULT_PASS_S, Pause, Scenario
 from firstfault.sim.traces import Direction, Recording, Worker
@@ -21,25 +21,8 @@ Schedule = tuple[tuple[Direction, ...], ...]
 MAX_UNEVEN_FACTOR = 3.0  # the slowest pass of the uneven trace takes 2.9 times the median one
 OVERLAP_SHARE = 0.75  # of a pass, for which communication can run behind without delaying the step
 
-# Aborting a real NCCL group and forming the next took 0.6 to 1.0 s on an H200. A job with very
-# short steps stands for a small one, on Gloo, so it pays at most this share of a step.
-FORM_S, MAX_FORM_SHARE = 0.7, 0.35
-# A rank of a 405-billion-parameter job with 10 s steps has 6 GB of gradients and 44 GB of state.
-# At 400 Gbit/s, a ring's two passes over the first take 0.24 s, and a copy of the second 0.88 s.
-# Its weights, without which a joiner cannot start, are 6 GB of that state.
-REDUCE_SHARE, COPY_SHARE, WEIGHTS_SHARE = 0.024, 0.088, 0.012
-
 _FORWARD: tuple[Direction, ...] = ("forward",)
 _BACKWARD: tuple[Direction, ...] = ("backward",)
-
-
-class Costs(NamedTuple):
-    """What an elastic rank pays in the group across replicas, beside the messages' own delay."""
-
-    form_s: float
-    reduce_s: float  # a part of `step_s`
-    copy_s: float
-    weights_s: float  # the first part of `copy_s`
 
 
 class Workload:
@@ -50,9 +33,8 @@ class Workload:
         self.microbatches = (scenario.job.microbatches or 0) * scenario.job.elastic
         self._first_workers = _first_workers(scenario) if self._recording else {}
         step_s, passes = self._timing.step_s, self._timing.passes
-        reduce_s = 0.0 if self._recording else REDUCE_SHARE * step_s  # a trace's steps stand
-        form_s = min(FORM_S, MAX_FORM_SHARE * step_s)
-        self.costs = Costs(form_s, reduce_s, COPY_SHARE * step_s, WEIGHTS_SHARE * step_s)
+        self.costs = Costs.of(step_s)
+        self.reduce_s = 0.0 if self._recording else self.costs.sum_s  # a trace's steps stand
         self._even = _even_schedule(passes), (self._timing.step_s / passes,) * passes
         # A traced pass starts only when its input has come, so the pipeline has its real bubbles.
         self.traced = self._recording is not None

@@ -1,0 +1,109 @@
+"""Goodput and overhead: a run against the same job with no fault and no checking.
+
+Votes and checks are paid in every step. Patrols and checkpoints are too rare for a short run to
+have its share of them, so each step is charged its part, at a real job's rates.
+"""
+
+from itertools import pairwise
+from typing import NamedTuple
+
+from firstfault.rank import seats
+from firstfault.rank.numbers.review import PATROL_STEPS
+from firstfault.sim.checker.numbers import final_steps
+from firstfault.sim.checker.run import Run, Step
+from firstfault.sim.lost_time import Lag, schedule, undisturbed_twin
+from firstfault.sim.rank.batches import Batches
+from firstfault.sim.rank.costs import LOOK_PASSES, SAVE_STEPS
+from firstfault.sim.rank.workload import Workload
+from firstfault.sim.scenario import Scenario
+
+COMPARED_STEPS = 3
+
+
+class StepTime(NamedTuple):
+    """The mean step of a long run with no fault, which is the sum of these."""
+
+    plain_s: float  # an unchanged script's
+    checks_s: float = 0.0
+    vote_s: float = 0.0
+    unexplained_s: float = 0.0  # more than in the twin: a larger tree, or the simulator's lateness
+    looks_s: float = 0.0  # repeated batches
+    saves_s: float = 0.0
+
+    @property
+    def overhead(self) -> float:
+        """Checkpoints count only against goodput."""
+        return 1 - (self.plain_s + self.saves_s) / sum(self)
+
+
+class Goodput:
+    def __init__(self, run: Run, lag: Lag) -> None:
+        self._run, self._lag, self._workload = run, lag, Workload(run.scenario)
+        self._look_s = 0.0
+        self.step = StepTime(lag.normal_step_s or run.scenario.timing.step_s)
+        if run.job.elastic and run.steps:
+            self.step = self._elastic_step()
+
+    def share(self) -> float | None:
+        """There is none until some time has passed since the first step."""
+        run, step, kept = self._run, self.step, final_steps(self._run)
+        if len(kept) < 2:
+            return None
+        paid = (kept[-1].step - 1) // PATROL_STEPS * self._workload.checks_numbers
+        lost_s = (self._lag.total_s() or 0.0) - paid * self._look_s
+        whole = run.job.seats * (run.scenario.job.microbatches or 1)
+        batches = sum(map(run.batches_in, kept[1:])) - self._witnesses(kept)
+        return batches / whole * step.plain_s / ((kept[-1].step - 1) * sum(step) + lost_s)
+
+    def _elastic_step(self) -> StepTime:
+        scenario, lag, costs = self._run.scenario, self._lag, self._workload.costs
+        twin = undisturbed_twin(scenario)
+        passes_s = scenario.timing.step_s - self._workload.reduce_s
+        # A large job's twin has no standby to make its shares smaller.
+        shorter_s = passes_s * (_longest_share(twin) - _longest_share(scenario))
+        is_even = not (scenario.timing.uneven or scenario.timing.trace)
+        vote_s = _vote_s(twin)
+        unexplained_s = max(lag.overhead_s + shorter_s, -vote_s) if is_even else 0.0
+        if self._run.job.dp > 1:
+            self._look_s = LOOK_PASSES * passes_s * _longest_share(scenario)
+            self._look_s += costs.checks_s + 2 * costs.sum_s  # to lend the batches, and sum again
+        looks = 1 / SAVE_STEPS + (not self._shadows_patrol()) / PATROL_STEPS
+        return StepTime(
+            lag.normal_step_s - costs.checks_s - vote_s - unexplained_s, costs.checks_s, vote_s,
+            unexplained_s, self._look_s * looks, costs.save_s / SAVE_STEPS,
+        )  # fmt: skip
+
+    def _shadows_patrol(self) -> bool:
+        job = self._run.job
+        has_shadows = seats.matter(job, self._run.global_batches)
+        return has_shadows and job.seats <= job.standby * PATROL_STEPS
+
+    def _witnesses(self, steps: list[Step]) -> int:
+        """A real replica that has been away first repeats a twin's batch, in place of its own."""
+        run = self._run
+        if run.global_batches or run.job.standby:  # a simulated joiner then has no share either
+            return 0
+        pairs = pairwise(steps)
+        return sum(len({*b.members} - {*a.members}) for a, b in pairs if a.lineage == b.lineage)
+
+
+def _longest_share(scenario: Scenario) -> float:
+    batches = Batches(scenario.spec(), 0, scenario.job.microbatches or 0)
+    batches.open(0)
+    return batches.load_of(batches.share)
+
+
+def _vote_s(twin: Scenario) -> float:
+    """By how much its even steps outlast an unchanged script's."""
+    job = twin.job.model_copy(update={"standby": 0, "microbatches": None})
+    timing = twin.timing.model_copy(update={"uneven": 0.0, "trace": None})
+    elastic = twin.model_copy(
+        update={"job": job, "timing": timing, "pauses": [], "recording": None}
+    )
+    unchanged = elastic.model_copy(update={"job": job.model_copy(update={"elastic": False})})
+    return max(0.0, (_steps_s(elastic) - _steps_s(unchanged)) / COMPARED_STEPS)
+
+
+def _steps_s(scenario: Scenario) -> float:
+    times_s = schedule(scenario, COMPARED_STEPS + 1, COMPARED_STEPS * scenario.timing.step_s)
+    return times_s[COMPARED_STEPS] - times_s[0]

@@ -1,0 +1,42 @@
+"""What a real elastic rank pays beside its passes and its messages' delay, each with its source.
+
+The rank is one of a 405-billion-parameter job with 10 s steps. It has 6 GB each of gradients and
+weights, 44 GB of state, and a port of 400 Gbit/s. A job with other steps stands for a model in
+proportion. Each figure is what the shipped code costs by default, so a change to that code changes
+it. journal/what-a-simulated-rank-pays.md has the reasons.
+"""
+
+from typing import NamedTuple
+
+STEP_S = 10.0
+
+# Measured: aborting an NCCL group and forming the next took 0.6 to 1.0 s on an H200. A job with
+# very short steps stands for a small one, on Gloo, so it pays at most this share of a step.
+FORM_S, MAX_FORM_SHARE = 0.7, 0.35
+# Estimated from the port's rate: a ring's two passes over the gradients, one over the state, and
+# one over the weights, without which a joiner cannot start.
+SUM_S, COPY_S, WEIGHTS_S = 0.24, 0.88, 0.12
+# Measured on an H200: a step's checks and copies took 268 ms for 5.25 GB of gradients.
+CHECKS_S = 0.268 * 6 / 5.25
+# Estimated: the writer copies its state to the host at 50 GB/s, and twins twice hash theirs at
+# 3 TB/s.
+SAVE_S = 44 / 50 + 2 * 44 / 3000
+
+SAVE_STEPS = 100  # the default of `firstfault.torch.join`
+# A step that is held for a look has a twin's batch, and then the replica's own again. That is the
+# driver's rule. One is held at each patrol, and one after each checkpoint.
+LOOK_PASSES = 2
+
+
+class Costs(NamedTuple):
+    form_s: float  # for each new group across replicas, in the background
+    sum_s: float  # a part of `step_s`
+    checks_s: float  # a part of `step_s` too, which a repeated sum does not pay again
+    copy_s: float
+    weights_s: float  # the first part of `copy_s`
+    save_s: float  # for which a checkpoint holds the job
+
+    @classmethod
+    def of(cls, step_s: float) -> "Costs":
+        scaled = (each / STEP_S * step_s for each in (SUM_S, CHECKS_S, COPY_S, WEIGHTS_S, SAVE_S))
+        return cls(min(FORM_S, MAX_FORM_SHARE * step_s), *scaled)
