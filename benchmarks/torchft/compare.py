@@ -9,6 +9,7 @@ moment, and waits until a new process has taken its place. A stall is replica 0'
 between commits, less its usual step. With `--signal none`, only the usual step is measured.
 
 "Lost" is all that replica 0 falls behind from the signal until five steps after the rejoin.
+"CPU" is what all of replica 0's threads use in a usual step.
 
 "gloo" is the job under DistributedDataParallel, and "watched" is that under `firstfault run`.
 """
@@ -23,6 +24,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from ast import literal_eval
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -32,7 +34,7 @@ import psutil
 from firstfault.cli.run.local import free_ports
 
 WORKER = Path(__file__).with_name("worker.py")
-COLUMNS = "step s", "stall s", "pause at rejoin s", "lost s", "back in s", "peak GiB"
+COLUMNS = "step s", "CPU s", "stall s", "pause at rejoin s", "lost s", "back in s", "peak GiB"
 WARM_UP_STEPS = 5
 PATIENCE_S = 180
 
@@ -41,6 +43,7 @@ class Commit(NamedTuple):
     replica: int
     pid: int
     at_s: float
+    cpu_s: float
     members: int
     peak_gib: float
 
@@ -51,13 +54,15 @@ class Trial:
         self.replicas = options.replicas
         self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         self.log = stack.enter_context((self.folder / "log").open("w"))
-        self.port = free_ports(1)
+        self.port, self.first = free_ports(1), None  # the first process outlasts the trial
         (self.folder / "commits").touch()
 
     def spawn(self, *command, **environment):
         environment = {
             "GLOO_SOCKET_IFNAME": self.options.interfaces,
             "LAYERS": self.options.layers,
+            "GPT": self.options.gpt,
+            "PIN": "1" * self.options.pin,
         } | environment
         process = subprocess.Popen(
             list(map(str, command)),
@@ -66,6 +71,7 @@ class Trial:
             stderr=self.log,
         )
         self.stack.callback(end, process)
+        self.first = self.first or process
 
     def start(self):
         timeout_s = self.options.timeout
@@ -101,7 +107,7 @@ class Trial:
 
     def commits(self, replica=0, after_s=0.0, members=None):
         rows = map(str.split, (self.folder / "commits").read_text().splitlines())
-        commits = (Commit(int(r), int(p), float(t), int(m), float(g)) for r, p, t, m, g in rows)
+        commits = (Commit(*map(literal_eval, row)) for row in rows)
         return [
             commit
             for commit in commits
@@ -112,7 +118,7 @@ class Trial:
     def await_commits(self, count, after_s, members):
         deadline_s = time.monotonic() + PATIENCE_S + count * self.options.idle
         while len(found := self.commits(0, after_s, members)) < count:
-            if time.monotonic() > deadline_s:
+            if time.monotonic() > deadline_s or self.first.poll() is not None:
                 tail = (self.folder / "log").read_text()[-3000:]
                 raise TimeoutError(f"{self.system} never trained with {members} replicas:\n{tail}")
             time.sleep(0.1)
@@ -128,8 +134,9 @@ class Trial:
         self.start()
         whole = self.await_commits(WARM_UP_STEPS + self.options.steps, 0.0, self.replicas)
         step_s = statistics.median(self.gaps(whole[WARM_UP_STEPS - 1].at_s, whole[-1].at_s))
+        cpu_s = (whole[-1].cpu_s - whole[WARM_UP_STEPS - 1].cpu_s) / (len(whole) - WARM_UP_STEPS)
         if self.options.signal == "none" or self.system in ("gloo", "watched"):
-            return step_s, 0.0, 0.0, 0.0, 0.0, whole[-1].peak_gib
+            return step_s, cpu_s, 0.0, 0.0, 0.0, 0.0, whole[-1].peak_gib
         victim = self.commits(self.replicas - 1)[-1].pid
         time.sleep(random.uniform(0, step_s))
         fault_s = time.monotonic()
@@ -147,7 +154,7 @@ class Trial:
         if self.options.gaps:
             print(*(f"{gap:.3f}" for gap in self.gaps(whole[0].at_s, again_s)))
         peaks = (self.commits(each)[-1].peak_gib for each in range(self.replicas))
-        return step_s, stall_s - step_s, pause_s - step_s, lost_s, back_s, max(peaks)
+        return step_s, cpu_s, stall_s - step_s, pause_s - step_s, lost_s, back_s, max(peaks)
 
 
 def end(process):
@@ -164,11 +171,13 @@ def end(process):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("venv", type=Path, help="a virtual environment with torchft")
+    parser.add_argument("venv", type=Path, nargs="?", help="a virtual environment with torchft")
     parser.add_argument("--signal", choices=["KILL", "none"], default="KILL")
     parser.add_argument("--timeout", type=float, default=5.0)
     parser.add_argument("--replicas", type=int, default=4)
     parser.add_argument("--layers", type=int, default=0, help="of 50 MB each; 0 for a 1 MB model")
+    parser.add_argument("--gpt", choices=["3m", "82m"], default="", help="in place of those")
+    parser.add_argument("--pin", action="store_true", help="gives each rank one core")
     parser.add_argument("--interfaces", default="lo", help="lo,lo gives a Gloo group two threads")
     parser.add_argument("--runs", type=int, default=5)
     parser.add_argument("--idle", type=float, default=0.05, help="seconds, in each step")
@@ -177,6 +186,8 @@ def main():
     systems = ["firstfault", "torchft", "torchft eager", "watched", "gloo"]
     parser.add_argument("--systems", nargs="+", choices=systems, default=systems)
     options = parser.parse_args()
+    if not options.venv and any("torchft" in each for each in options.systems):
+        parser.error("torchft needs its virtual environment; give that, or other --systems")
     results = {system: [] for system in options.systems}
     for _, system in itertools.product(range(options.runs), results):
         with ExitStack() as stack:
@@ -187,6 +198,9 @@ def main():
         columns = zip(*rows, strict=True)
         cells = (f"{statistics.median(c):.3f} ({min(c):.3f}-{max(c):.3f})" for c in columns)
         print(f"{system:16}" + "".join(f"{cell:>24}" for cell in cells))
+    steps_s = {name: statistics.median(row[0] for row in rows) for name, rows in results.items()}
+    if {"firstfault", "gloo"} <= steps_s.keys():
+        print(f"firstfault's step over DDP's: {steps_s['firstfault'] / steps_s['gloo']:.3f}")
 
 
 if __name__ == "__main__":

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import torch
 import torch.distributed as dist
+from gpt import GPT
 from torch import nn
 
 system, folder, compute_s = sys.argv[1], Path(sys.argv[2]), float(sys.argv[3])
@@ -19,22 +20,33 @@ replica = int(os.environ["RANK"])
 commits = (folder / "commits").open("a", buffering=1)
 torch.set_num_threads(1)
 torch.manual_seed(0)
-if layers := int(os.environ["LAYERS"]):  # each has 50 MB of state under AdamW
+if os.environ["PIN"]:
+    cores = sorted(os.sched_getaffinity(0))
+    for thread in os.listdir("/proc/self/task"):
+        os.sched_setaffinity(int(thread), [cores[replica % len(cores)]])
+layers, gpt = int(os.environ["LAYERS"]), os.environ["GPT"]
+if gpt:
+    model = GPT(gpt)
+elif layers:  # each has 50 MB of state under AdamW
     model = nn.Sequential(*(nn.Linear(2048, 2048, bias=False) for _ in range(layers)))
 else:
     model = nn.Sequential(nn.Linear(256, 160), nn.ReLU(), nn.Linear(160, 256))
 optimizer = torch.optim.AdamW(model.parameters(), fused=True)
+torch.manual_seed(1 + replica)  # for its data
 
 
 def compute(forward):
-    x = torch.randn(1, 2048) if layers else torch.randn(32, 256)
     time.sleep(compute_s)
+    if gpt:
+        return forward(model.random_tokens()).backward()
+    x = torch.randn(1, 2048) if layers else torch.randn(32, 256)
     nn.functional.mse_loss(forward(x), x).backward()
 
 
 def committed(members):
     peak_gib = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 2**20
-    commits.write(f"{replica} {os.getpid()} {time.monotonic()} {members} {peak_gib}\n")
+    times = f"{time.monotonic()} {time.process_time()}"
+    commits.write(f"{replica} {os.getpid()} {times} {members} {peak_gib}\n")
 
 
 def under_firstfault():
