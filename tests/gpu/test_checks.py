@@ -7,8 +7,8 @@ torch = pytest.importorskip("torch")
 from firstfault.evidence.comparisons import APART_TIMES  # noqa: E402
 from firstfault.rank.numbers.comparing import ROUGH_NOISE  # noqa: E402
 from firstfault.rank.numbers.measures import distances  # noqa: E402
-from firstfault.torch.checks import checksums  # noqa: E402
-from firstfault.torch.checks.self_test import SelfTest  # noqa: E402
+from firstfault.torch.checks import checksums, fused  # noqa: E402
+from firstfault.torch.checks.self_test import SelfTest, prove_kernels  # noqa: E402
 from firstfault.torch.checks.sketches import measure  # noqa: E402
 from tests.pytorch.device import as_if_on_a_device  # noqa: E402
 from tests.pytorch.test_checksums import *  # noqa: E402, F403
@@ -17,8 +17,11 @@ from tests.pytorch.test_sketches import *  # noqa: E402, F403
 pytestmark = pytest.mark.skipif(not torch.cuda.is_available(), reason="needs a GPU")
 
 
-@pytest.fixture
-def device():
+@pytest.fixture(params=["plain", "fused"])
+def device(request, monkeypatch):
+    monkeypatch.setattr(fused, "PROVED", set())
+    for dtype in fused.GPU_TYPES if request.param == "fused" else ():
+        assert prove_kernels(torch.device("cuda:0"), dtype) == ""
     torch.manual_seed(0)
     return "cuda"
 

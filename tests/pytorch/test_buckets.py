@@ -9,10 +9,13 @@ import pytest
 
 torch = pytest.importorskip("torch")
 
+from firstfault.torch.checks import fused  # noqa: E402
 from firstfault.torch.checks.clipping import Change  # noqa: E402
+from firstfault.torch.checks.self_test import prove_kernels  # noqa: E402
+from firstfault.torch.checks.sketches import measure_and_hash  # noqa: E402
 from firstfault.torch.state import threads  # noqa: E402
 from firstfault.torch.transport import buckets  # noqa: E402
-from firstfault.torch.transport.averaging import Averager, Offer  # noqa: E402
+from firstfault.torch.transport.averaging import Averager, Offer, Place  # noqa: E402
 from firstfault.torch.transport.groups import Aborted, Group, Needs, end_threads  # noqa: E402
 from firstfault.torch.transport.twins import Twins  # noqa: E402
 from tests.pytorch.device import as_if_on_a_device  # noqa: E402
@@ -23,7 +26,7 @@ TWINS, LAYERS = 3, 6
 class Twin:
     def __init__(self):
         self.weights = [torch.zeros(5 + layer, requires_grad=True) for layer in range(LAYERS)]
-        self.averager = Averager()
+        self.averager, self.place = Averager(), Place()
         for weight in self.weights:
             weight.register_post_accumulate_grad_hook(self.averager.after_backward)
 
@@ -37,7 +40,10 @@ class Twin:
         sum((weight * torch.randn_like(weight)).sum() for weight in used).backward()
 
     def reduce(self):
-        offer = Offer(self.weights, [], Change(), b"", {})
+        _, hashed = measure_and_hash([weight.grad for weight in self.weights])
+        for weight in () if self.place.counts else self.weights:
+            weight.grad = None
+        offer = Offer(self.weights, [], Change(), b"", {}, self.place, checksums=hashed)
         self.averager.average(self.twins, offer, int).put_back()
 
 
@@ -69,9 +75,10 @@ class Job(list):
         end_threads([twin.twins.group for twin in self])
 
     def reduce_and_check(self):
-        columns = zip(*([weight.grad for weight in twin.weights] for twin in self), strict=True)
+        counted = [twin for twin in self if twin.place.counts]
+        columns = zip(*([weight.grad for weight in twin.weights] for twin in counted), strict=True)
         given = [[each for each in column if each is not None] for column in columns]
-        means = [sum(column) / TWINS if column else None for column in given]
+        means = [sum(column) / len(counted) if column else None for column in given]
         threads.side_by_side(Twin.reduce, self, TWINS)
         for twin in self:
             torch.testing.assert_close([weight.grad for weight in twin.weights], means)
@@ -83,10 +90,13 @@ class Job(list):
         self.reduce_and_check()
 
 
-@pytest.fixture(params=["host", "device"])
+@pytest.fixture(params=["host", "device", "fused"])
 def job(request, monkeypatch):
     if request.param == "device":
         as_if_on_a_device(monkeypatch.setattr)
+    monkeypatch.setattr(fused, "PROVED", set())
+    if request.param == "fused":
+        assert prove_kernels(torch.device("cpu"), torch.float32) == ""
     monkeypatch.setattr(buckets, "BUCKET_BYTES", 64)
     monkeypatch.setattr(buckets, "ROUNDS_AFTER_A_WRONG_GUESS", 1)
     job = Job(Twin() for _ in range(TWINS))
@@ -136,6 +146,36 @@ def test_the_mean_is_right_whatever_a_twin_does_that_it_did_not_the_step_before(
             if draw.random() < 0.2:
                 draw.choice(surprises)(twin, draw.choice(twin.weights))
         job.reduce_and_check()
+
+
+def test_a_twin_that_adds_nothing_keeps_no_sum_from_beginning_early(job, monkeypatch):
+    def passes(shadow):
+        for twin in job:
+            twin.begin()
+            twin.place = Place(is_left_out=twin is shadow)
+            if twin is shadow:
+                twin.averager.expect(twin.weights, adds_nothing=True)
+            twin.backward()
+
+    passes(job[2])
+    job.reduce_and_check()
+    for shadow in job[2], job[2], job[0]:
+        passes(shadow)
+        with monkeypatch.context() as patch:
+            patch.setattr(Group, "reduce", None)
+            job.reduce_and_check()
+        assert {twin.averager._buckets.divisor for twin in job} == {TWINS - 1}
+    job[0].place = Place()
+    job.plain_step()
+
+
+def test_a_twin_that_was_to_add_nothing_may_count_after_all(job):
+    job.plain_step()
+    for twin in job:
+        twin.begin()
+        twin.averager.expect(twin.weights, adds_nothing=twin is job[1])
+        twin.backward()
+    job.reduce_and_check()
 
 
 def test_a_gradient_that_is_divided_through_its_data_is_summed_again(job):

@@ -7,17 +7,21 @@ import pytest
 torch = pytest.importorskip("torch")
 
 from firstfault.rank.numbers.measures import Measure, distances  # noqa: E402
-from firstfault.torch.checks import sketches  # noqa: E402
+from firstfault.torch.checks import fused, sketches  # noqa: E402
+from firstfault.torch.checks.self_test import prove_kernels  # noqa: E402
 from firstfault.torch.checks.sketches import measure  # noqa: E402
 from tests.pytorch.device import as_if_on_a_device  # noqa: E402
 
 SHAPES = [(), (3,), (sketches.WIDTH,), (64, 64), (700, 1024)]
 
 
-@pytest.fixture(params=["host", "device"])
+@pytest.fixture(params=["host", "device", "fused"])
 def device(request, monkeypatch):
     if request.param == "device":
         as_if_on_a_device(monkeypatch.setattr)
+    monkeypatch.setattr(fused, "PROVED", set())
+    if request.param == "fused":
+        assert prove_kernels(torch.device("cpu"), torch.float32) == ""
     torch.manual_seed(0)
     return "cpu"
 

@@ -10,6 +10,7 @@ from typing import TypeAlias
 import torch
 import xxhash
 
+from firstfault.torch.checks import fused
 from firstfault.torch.state import digests, snapshot, threads
 
 PIECE_BYTES = 32 << 20  # a device needs three times this while it hashes
@@ -25,7 +26,12 @@ def begin(parts: Sequence[torch.Tensor]) -> list[Checksum]:
     """Waits for no device."""
     on_host = [part for part in parts if part.is_cpu]
     hashed = iter(threads.over_memory(_on_host, on_host, sum(part.nbytes for part in on_host)))
-    return [next(hashed) if part.is_cpu else _on_device(part) for part in parts]
+    on_devices = ((at, part) for at, part in enumerate(parts) if not part.is_cpu)
+    at_once = fused.hashes({at: part for at, part in on_devices if fused.takes(part)})
+    return [
+        at_once[at] if at in at_once else next(hashed) if part.is_cpu else on_device(part)
+        for at, part in enumerate(parts)
+    ]
 
 
 def finish(begun: Sequence[Checksum]) -> list[bytes]:
@@ -48,7 +54,7 @@ def _on_host(part: torch.Tensor) -> bytes:
     return digests.of_tensors([part])[0]
 
 
-def _on_device(part: torch.Tensor) -> torch.Tensor:
+def on_device(part: torch.Tensor) -> torch.Tensor:
     flat = part.detach().resolve_conj().contiguous()
     whole = flat.as_strided([flat.numel()], [1]).view(torch.uint8)
     total = torch.zeros((), dtype=torch.int64, device=part.device)

@@ -6,28 +6,42 @@ them, and they are linear, so two sketches are about as far apart as their tenso
 The signs are a row's times a column's, so that one small matrix product makes the sums.
 """
 
-from collections.abc import Sequence
-from functools import cache, lru_cache
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 import torch
 
 from firstfault.rank.numbers.measures import SUMS, Measure
 from firstfault.torch import skeleton
+from firstfault.torch.checks import fused, signs
+from firstfault.torch.checks.checksums import Checksum
+from firstfault.torch.checks.signs import PERIOD, ROW_SIGNS, STRIDE, WIDTH
 from firstfault.torch.state import threads
 
-ROW_SIGNS = 4  # with one, an error that is the same in every row would often cancel
-WIDTH = 31 * SUMS // ROW_SIGNS  # no layer's, so that rows here are not the tensor's own
 HOST_ROWS = 512  # in one piece, which stays in a core's cache for all three passes over it
-DEVICE_ROWS = 1 << 15
+DEVICE_ROWS = PERIOD
 SAMPLE, LEAST_VALUES = 256, 32  # of a tensor's elements, for how they were rounded
 
 
-@torch.no_grad()  # type: ignore[untyped-decorator]
 def measure(gradients: Sequence[torch.Tensor | None]) -> Measure:
     """A missing gradient counts as zeros. It waits for each device once."""
+    return _measure(gradients, with_hashes=False)[0]
+
+
+def measure_and_hash(
+    gradients: Sequence[torch.Tensor | None],
+) -> tuple[Measure, Mapping[int, Checksum]]:
+    """With the checksums of those for which that takes no further pass."""
+    return _measure(gradients, with_hashes=True)
+
+
+def _measure(
+    gradients: Sequence[torch.Tensor | None], with_hashes: bool
+) -> tuple[Measure, Mapping[int, Checksum]]:
     parts = {place: _dense(each) for place, each in enumerate(gradients) if each is not None}
     rows = np.zeros((len(gradients), 2 + SUMS), np.float32)
+    taken = {place: parts.pop(place) for place, part in list(parts.items()) if fused.takes(part)}
+    at_once = fused.measure(taken, len(gradients), with_hashes)
     for device in {part.device for part in parts.values()}:
         own = [(place, part) for place, part in parts.items() if part.device == device]
         size_bytes = sum(part.nbytes for _, part in own if part.is_cpu)
@@ -35,12 +49,16 @@ def measure(gradients: Sequence[torch.Tensor | None]) -> Measure:
             torch.stack, zip(*threads.over_memory(_of, own, size_bytes), strict=True)
         )
         places = [place for place, _ in own]
-        sums *= _column_signs(len(gradients), device)[places]
+        sums *= signs.of_columns(len(gradients), device)[places]
         sketch = sums.view(len(own), ROW_SIGNS, -1, SUMS // ROW_SIGNS).sum(2).flatten(1)
         found = torch.cat([norms[:, None], peaks[:, None], sketch / ROW_SIGNS**0.5], 1)
         rows[places] = found.cpu().numpy()
+    for each in at_once:
+        rows[each.places] = each.rows()
     norms, peaks = rows[:, 0], rows[:, 1]
-    return Measure(np.where(np.isinf(norms) | (norms < peaks), peaks, norms), peaks, rows[:, 2:])
+    norms = np.where(np.isinf(norms) | (norms < peaks), peaks, norms)
+    hashes = {place: hashed for each in at_once for place, hashed in each.hashes.items()}
+    return Measure(norms, peaks, rows[:, 2:]), hashes
 
 
 def is_rough(gradients: Sequence[torch.Tensor | None]) -> bool:
@@ -71,7 +89,7 @@ def _folded(sparse: torch.Tensor) -> torch.Tensor:
 def _of(placed: tuple[int, torch.Tensor]) -> tuple[torch.Tensor, torch.Tensor, torch.Tensor]:
     """Its norm, its largest magnitude, and the signed sums of its columns."""
     place, part = placed
-    flat, signs = part.reshape(-1), _row_signs(part.device)
+    flat, row_signs = part.reshape(-1), signs.of_rows(part.device)
     sums = torch.zeros(ROW_SIGNS, WIDTH, dtype=torch.float32, device=part.device)
     length, norms, ends = WIDTH * (HOST_ROWS if part.is_cpu else DEVICE_ROWS), [], []
     for start in range(0, len(flat), length):
@@ -79,8 +97,8 @@ def _of(placed: tuple[int, torch.Tensor]) -> tuple[torch.Tensor, torch.Tensor, t
         norms.append(torch.linalg.vector_norm(piece))
         ends += torch.aminmax(piece)
         rows, rest = divmod(len(piece), WIDTH)
-        first = (place * 7919 + start // WIDTH) % DEVICE_ROWS
-        own = signs[:, first : first + rows + 1]
+        first = (place * STRIDE + start // WIDTH) % PERIOD
+        own = row_signs[:, first : first + rows + 1]
         if rows:
             sums.addmm_(own[:, :rows], piece[: rows * WIDTH].view(rows, WIDTH))
         if rest:
@@ -89,20 +107,3 @@ def _of(placed: tuple[int, torch.Tensor]) -> tuple[torch.Tensor, torch.Tensor, t
         return sums[0, 0], sums[0, 0], sums
     norm = norms[0] if len(norms) == 1 else torch.linalg.vector_norm(torch.stack(norms))
     return norm, torch.stack(ends).abs().max(), sums
-
-
-@cache
-def _row_signs(device: torch.device) -> torch.Tensor:
-    """They come round again, so that a row's do not depend on the size of its piece."""
-    return _signs(0, (ROW_SIGNS, DEVICE_ROWS), device).repeat(1, 2)
-
-
-@lru_cache(maxsize=8)
-def _column_signs(tensors: int, device: torch.device) -> torch.Tensor:
-    return _signs(1, (tensors, ROW_SIGNS, WIDTH), device)
-
-
-def _signs(seed: int, shape: tuple[int, ...], device: torch.device) -> torch.Tensor:
-    """NumPy promises never to change what a `RandomState` gives."""
-    bits = np.random.RandomState(seed).randint(2, size=shape, dtype=np.int8)
-    return torch.from_numpy(2 * bits.astype(np.float32) - 1).to(device)

@@ -1,5 +1,6 @@
 """Work over much memory, on several threads. One thread reaches a fraction of its bandwidth."""
 
+import os
 import threading
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -13,7 +14,8 @@ R = TypeVar("R")
 
 
 def over_memory(task: Callable[[T], R], items: Sequence[T], size_bytes: int) -> list[R]:
-    return side_by_side(task, items, min(size_bytes // BYTES_WORTH_A_THREAD, MOST_THREADS))
+    worth = min(size_bytes // BYTES_WORTH_A_THREAD, MOST_THREADS)
+    return side_by_side(task, items, worth and min(worth, len(os.sched_getaffinity(0))))
 
 
 def side_by_side(task: Callable[[T], R], items: Sequence[T], threads: int) -> list[R]:
