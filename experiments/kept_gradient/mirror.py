@@ -13,9 +13,8 @@ def mirror(reduce=lambda tensor: None) -> Group:
     backend = SimpleNamespace(
         home=lambda device: device,
         reduce=lambda tensor: done(reduce(tensor)),
-        gather=lambda whole, part: done(whole.copy_(part.expand_as(whole))),
+        messages=SimpleNamespace(exchange=lambda data: [data, data]),
         abort=done,
-        break_calls=done,
         close=done,
     )
     has_formed = threading.Event()

@@ -81,7 +81,7 @@ wrap(example, "run_passes", before_passes)
 wrap(example.Stage, "forward", after=lambda *_: jobs and strike("passes"))
 wrap(averaging, "_exchange_reports", after=lambda *_: strike("reduction"))
 wrap(copying.Fetcher, "_accept", after=lambda *_: strike("copy"))
-wrap(nccl, "_store", after=lambda *_: strike("forming"))
+wrap(nccl._Ids, "__init__", after=lambda *_: strike("forming"))
 wrap(step.Step, "reduce", after=after_reduce)
 job, model, sampler = example.main()
 faults = []

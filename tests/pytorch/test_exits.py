@@ -111,12 +111,13 @@ ABANDONED_CALL = """
 import queue, sys, threading, time, torch
 from functools import partial
 from types import SimpleNamespace as Stub
-from firstfault.torch.transport.backends import Gloo
+from firstfault.torch.transport.copying import Sockets
+from firstfault.torch.transport.trees import Trees
 from firstfault.torch.transport.groups import Group, end_threads
 
 cards, formed = queue.Queue(), threading.Event()
 listener = Stub(introduce=lambda _, card: cards.put(card), formed=lambda _: formed.set())
-group = Group(1, [0, 1], 0, partial(Gloo, "127.0.0.1"), listener)
+group = Group(1, [0, 1], 0, partial(Trees, "127.0.0.1"), listener)
 
 def exchange(card):
     group.connect({1: card})
@@ -124,11 +125,12 @@ def exchange(card):
 
 class Peer:
     def __del__(self, sleep=time.sleep):
-        del self.group
+        self.links.close()
         sleep(0.5)
 
 peer = Peer()
-peer.group = Gloo("127.0.0.1", exchange, 1, 2)
+peer.links = Sockets()
+peer.group = Trees("127.0.0.1", exchange, 1, 2, peer.links)
 sys.modules["peer"] = peer
 del peer
 formed.wait()

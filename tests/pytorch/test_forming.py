@@ -7,18 +7,18 @@ pytest.importorskip("torch")
 pytestmark = pytest.mark.job
 
 FAILS_TO_FORM = """
-from firstfault.torch.transport.backends import Gloo
+from firstfault.torch.transport import links
 
-form, failures = Gloo._form, [*range(3)] if job.replica == 1 else []
+name = {"before its card": "bind", "after it": "_call"}[sys.argv[1]]
+plain, failures = getattr(links, name), [*range(3)] if job.replica == 1 else []
 
-def failing(self, exchange):
-    is_due = hasattr(self, "_lanes") == (sys.argv[1] == "later lane")
-    if is_due and failures:
+def failing(*arguments):
+    if failures:
         note(failure=failures.pop())
         raise RuntimeError("no route to this address")
-    return form(self, exchange)
+    return plain(*arguments)
 
-Gloo._form = failing
+setattr(links, name, failing)
 job.track(model, optimizer)
 for step in job.steps(3, manual=True):
     with step:
@@ -27,7 +27,7 @@ for step in job.steps(3, manual=True):
 """
 
 
-@pytest.mark.parametrize("where", ["before its card", "later lane"])
+@pytest.mark.parametrize("where", ["before its card", "after it"])
 def test_the_twins_form_once_the_cause_has_passed(job, where):
     done = job(FAILS_TO_FORM, where, hosts=3)
     assert done.status == 0, done.output

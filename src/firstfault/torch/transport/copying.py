@@ -36,6 +36,7 @@ from firstfault.wire.peers import Address
 
 STREAMS = 4  # from each donor. One carries about 1.5 GB/s
 GREETING_S = 10.0  # for whoever connects to show that it has the key
+CONNECT_S = 5.0  # time for three SYNs. Linux would go on for two minutes
 TAG_BYTES = 16
 
 _NUMBER = struct.Struct("<Q")
@@ -45,7 +46,7 @@ T = TypeVar("T")
 
 
 class Sockets:
-    """Those of one view's copies. Closing them ends every wait on them, from any thread."""
+    """A group's links, or its copies' lines. Closing ends every wait on them, from any thread."""
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
@@ -58,6 +59,18 @@ class Sockets:
                 sock.close()
             self._open = [*(each for each in self._open if each.fileno() >= 0), sock]
         return sock
+
+    def connect(self, peer: Address, own_host: str = "") -> socket.socket:
+        sock = self.add(socket.socket(socket.AF_INET6 if ":" in peer.host else socket.AF_INET))
+        try:
+            sock.settimeout(CONNECT_S)
+            sock.bind((own_host, 0))
+            sock.connect(peer)
+            sock.settimeout(None)
+        except OSError:
+            sock.close()
+            raise
+        return self.add(sock)  # again, since closing does nothing to one that has yet to connect
 
     def close(self) -> None:
         with self._lock:
@@ -131,9 +144,7 @@ def serve(
     cut = [list(snapshot.pieces([tensor])) for tensor in at_top.tensors]
 
     def send(stream: int) -> None:
-        family = socket.AF_INET6 if ":" in joiner.host else socket.AF_INET
-        with sockets.add(socket.socket(family)) as sock:
-            sock.connect(joiner)
+        with sockets.connect(joiner) as sock:
             sock.sendall(_NUMBER.pack(stream))
             line = Line(sock, key, stream, is_donor=True)
             line.send_value((at_top.manifest, b"" if stream % STREAMS else beside))

@@ -6,27 +6,21 @@ Later uses take none of them.
 """
 
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 
 import torch
 
 from firstfault.torch.state import memory
 from firstfault.torch.state.snapshot import Snapshot
-from firstfault.torch.transport.backends import Gloo
+from firstfault.torch.transport import summing
 
 
-def make(host: str) -> None:
+def make() -> None:
     """On a thread that, like those, has none of the script's modes, such as its default device."""
     with ThreadPoolExecutor(1) as thread:
-        thread.submit(_make, host).result()
+        thread.submit(_make).result()
 
 
-def _make(host: str) -> None:
+def _make() -> None:
     values = torch.empty(2).zero_()
     memory.stage(Snapshot.of([values]), 1)
-    with suppress(RuntimeError):  # the twins' group reports an address that cannot be used
-        alone = Gloo(host, lambda card: [card], 0, 1)
-        alone.exchange(b"")
-        alone.reduce(values)()
-        alone.broadcast(values, 0)()
-        alone.swap((values.clone(), [2]), (values, [2]))()
+    summing.add(memoryview(bytearray(2)), memoryview(bytearray(2)), torch.bfloat16)

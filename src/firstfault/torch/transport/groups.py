@@ -1,12 +1,15 @@
 """The group across replicas: one rank and its twins, for one view.
 
-It is formed, used and aborted. Neither forming nor a Gloo call can be cancelled, so a group has a
-thread that does all its waiting, and whoever aborts it just walks away. The tensors of a call that
-had not ended by then may still be written to, and must never be used again.
+It is formed, used and aborted. A group has a thread that forms it and follows its calls, and one
+for its messages, so whoever aborts it just walks away. The tensors of a call that had not ended by
+then may be written to until the first thread has ended, or on a GPU for longer.
 
-A thread that came back from Gloo while the interpreter shuts down would abort the process, and
-CUDA is unloaded then under whatever still uses NCCL. So before it exits, a rank breaks the
-connections of its abandoned calls and waits for their threads, which destroy their backends.
+An abort leaves the links of an unfinished call open until the next group has formed. A twin that
+heard of the change a moment later would otherwise log an error about this sound rank.
+
+A thread that came back from PyTorch while the interpreter shuts down would abort the process, and
+CUDA is unloaded then under whatever still uses NCCL. So before it exits, a rank shuts the links of
+its groups and waits for their threads, which destroy their backends.
 """
 
 import queue
@@ -14,16 +17,19 @@ import threading
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from math import inf
-from typing import NamedTuple, Protocol
+from typing import NamedTuple, Protocol, TypeVar
 
 import torch
 
-from firstfault.torch.transport.backends import Backend, Exchange, Gloo, Parts, Wait
+from firstfault.torch.transport.backends import Backend, Exchange, Messages, Wait
 from firstfault.torch.transport.copying import Sockets
 from firstfault.torch.transport.nccl import Nccl
+from firstfault.torch.transport.trees import Trees
 
-EXIT_WAIT_S = 2.0  # a thread that takes longer is connecting to a peer that will never answer
+EXIT_WAIT_S = 2.0  # a thread that takes longer is in NCCL, with a peer that will never answer
 CLOSE_WAIT_S = 10.0  # for one that has formed. NCCL's abort takes half a second on an idle host
+
+T = TypeVar("T")
 
 
 class Aborted(Exception):
@@ -33,21 +39,19 @@ class Aborted(Exception):
 class Needs(NamedTuple):
     """What a rank's gradients ask of its groups."""
 
-    size_bytes: int = 0
     gpu: torch.device | None = None  # that holds them, if they are to go over NCCL
 
-    def form(self, host: str, exchange: Exchange, index: int, size: int) -> Backend:
-        gloo = Gloo(host, exchange, index, size)
-        if size == 1:
-            return gloo
-        # Twins that differ in these will be refused, and must get that far.
-        alike = len(set(gloo.exchange(repr((self.size_bytes, not self.gpu)).encode()))) == 1
-        backend: Backend = Nccl(gloo, self.gpu) if alike and self.gpu else gloo
-        gloo.widen(self.size_bytes if alike and not self.gpu else 0)
+    def form(self, host: str, exchange: Exchange, index: int, size: int, links: Sockets) -> Backend:
+        backend: Backend = (trees := Trees(host, exchange, index, size, links))
         try:
-            gloo.exchange(b"")  # so that none has formed while another would try again
-        except RuntimeError:
+            # Twins that differ in this will be refused, and must get that far. It also keeps any
+            # from having formed while another would try again.
+            if trees.combine(b"+" * bool(self.gpu), min) and self.gpu and size > 1:
+                backend = Nccl(trees, self.gpu)
+                trees.combine(b"", min)
+        except (RuntimeError, OSError):
             backend.abort()
+            backend.close()
             raise
         return backend
 
@@ -67,18 +71,20 @@ class Group:
         number: int,
         ranks: Sequence[int],
         rank: int,
-        form: Callable[[Exchange, int, int], Backend],
+        form: Callable[[Exchange, int, int, Sockets], Backend],
         listener: Listener,
     ) -> None:
         self.number, self.ranks, self.index = number, ranks, ranks.index(rank)
         self._listener, self._form = listener, form
         self._backend: Backend | None = None
         self._waits: queue.SimpleQueue[Wait | None] = queue.SimpleQueue()
+        self._talks: queue.SimpleQueue[Callable[[Messages], None] | None] = queue.SimpleQueue()
         self._changed = threading.Condition()
         self._begun = self.ended = 0  # calls
         self._cards: Mapping[int, bytes] | None = None
         self.is_over = False
         self.sockets = Sockets()  # of the copies of state that are made in it
+        self._links = Sockets()  # of the latest attempt to form
         self.threads: list[threading.Thread] = []  # one for each attempt to form
         self.form()
 
@@ -99,7 +105,9 @@ class Group:
         """Or tries again, unless it has formed meanwhile."""
         with self._changed:
             if self._backend is None and not self.is_over:
-                thread = threading.Thread(target=self._serve, name="twins", daemon=True)
+                self._links.close()
+                self._links = links = Sockets()
+                thread = threading.Thread(None, self._serve, "twins", [links], daemon=True)
                 self.threads = [*filter(threading.Thread.is_alive, self.threads), thread]
                 self._cards = None
                 self._changed.notify_all()
@@ -131,19 +139,23 @@ class Group:
             self._cards = cards
             self._changed.notify_all()
 
+    def talk(self, call: Callable[[Messages], T]) -> T:
+        """It blocks. Sums may be under way, but no broadcast."""
+        answers: list[T] = []
+        self._talks.put(lambda messages: answers.append(call(messages)))
+        with self._changed:
+            self._changed.wait_for(lambda: self.is_over or answers)
+            if self.is_over:
+                raise Aborted
+        return answers[0]
+
     # Each operation returns a number for `wait_for`.
 
     def reduce(self, tensor: torch.Tensor) -> int:
         return self._begin(lambda backend: backend.reduce(tensor))
 
-    def gather(self, whole: torch.Tensor, part: torch.Tensor) -> int:
-        return self._begin(lambda backend: backend.gather(whole, part))
-
     def broadcast(self, tensor: torch.Tensor, root: int) -> int:
         return self._begin(lambda backend: backend.broadcast(tensor, root))
-
-    def swap(self, received: Parts, sent: Parts) -> int:
-        return self._begin(lambda backend: backend.swap(received, sent))
 
     def _begin(self, operation: Callable[[Backend], Wait]) -> int:
         try:
@@ -168,29 +180,33 @@ class Group:
             self.is_over = True
             self._changed.notify_all()
         self._waits.put(None)
+        self._talks.put(None)
         self.sockets.close()
         if backend := self._backend:
             backend.abort()
 
-    def _has_formed(self) -> bool:
+    def _try_to_form(self, links: Sockets) -> Backend | None:
         try:
-            backend = self._form(self._exchange, self.index, len(self.ranks))
+            backend = self._form(self._exchange, self.index, len(self.ranks), links)
         except (RuntimeError, OSError) as error:
             if not self.is_left_behind:
                 self._listener.unformed(self.number, error.with_traceback(None))
-            return False
+            links.close()
+            return None
         with self._changed:
             if not self.is_left_behind:
                 self._backend = backend
                 self._changed.notify_all()
-                return True
+                return backend
         backend.abort()
         backend.close()
-        return False
+        return None
 
-    def _serve(self) -> None:
-        if not self._has_formed():
+    def _serve(self, links: Sockets) -> None:
+        if (backend := self._try_to_form(links)) is None:
             return
+        talker = threading.Thread(None, self._talk, "messages", [backend.messages], daemon=True)
+        talker.start()
         try:
             self._listener.formed(self.number)
             while wait := self._waits.get():
@@ -202,16 +218,27 @@ class Group:
         except RuntimeError as error:
             self._fail(error)
         self.abort()
-        if self._backend:
-            self._backend.close()
+        talker.join()
+        backend.close()
         while not self._waits.empty():  # each would keep the backend until the interpreter ends
             self._waits.get()
         self._backend = None
 
-    def _fail(self, error: RuntimeError) -> None:
+    def _talk(self, messages: Messages) -> None:
+        try:
+            while call := self._talks.get():
+                call(messages)
+                del call  # or its bytes would be kept until the next one
+                with self._changed:
+                    self._changed.notify_all()
+        except Exception as error:  # or the caller would wait for good
+            self._fail(error)
+
+    def _fail(self, error: Exception) -> None:
         if not self.is_over:
             self._listener.failed(self.number, error.with_traceback(None))
         self.abort()
+        self.break_calls()
 
     def _exchange(self, card: bytes) -> Iterable[bytes]:
         self._listener.introduce(self.number, card)
@@ -222,8 +249,8 @@ class Group:
             return self._cards.values()
 
     def break_calls(self) -> None:
-        if backend := self._backend:
-            backend.break_calls()
+        """Ends every wait for a twin in host memory, and fails its twins' calls too."""
+        self._links.close()
 
     @property
     def has_a_backend(self) -> bool:

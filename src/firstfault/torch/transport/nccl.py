@@ -1,4 +1,4 @@
-"""A group across replicas whose gradients stay on the GPU. Gloo carries the rest.
+"""A group across replicas whose gradients stay on the GPU. Its trees carry the rest.
 
 What NCCL does, and what follows from it:
 
@@ -22,16 +22,19 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from datetime import timedelta
 from functools import cache
 from math import inf
 from typing import Any
 
+import msgspec
 import torch
 import torch.distributed as dist
 
 from firstfault.job.spec import Job
 from firstfault.rank.watch.cuda import SUCCESS, allow_calls_during_captures
-from firstfault.torch.transport.backends import TIMEOUT, Cards, Gloo, Wait
+from firstfault.torch.transport.backends import TIMEOUT, Exchange, Wait
+from firstfault.torch.transport.trees import Trees
 from firstfault.wire.peers import is_loopback
 
 HIGH_PRIORITY = -1
@@ -62,33 +65,32 @@ def allow_shared_gpus(job: Job, rank: int, host: str) -> None:
 
 
 class Nccl:
-    def __init__(self, gloo: Gloo, device: torch.device) -> None:
+    def __init__(self, trees: Trees, device: torch.device) -> None:
         """Returns once every twin has connected."""
-        self._gloo, self._device = gloo, device
-        self.gather, self.swap, self.break_calls = gloo.gather, gloo.swap, gloo.break_calls
+        self.messages, self._device = trees, device
         self.on_device_since_s, self.is_device_behind = inf, False
         self._given_up = threading.Event()
         allow_calls_during_captures()
         torch.cuda.set_device(device)
         options = dist.ProcessGroupNCCL.Options()
         options._timeout = TIMEOUT
-        self._store = _store(gloo)  # PyTorch does not keep its Python half alive
-        self._group = dist.ProcessGroupNCCL(self._store, gloo.index, gloo.size, options)
+        self._store = _Ids(trees.exchange)  # PyTorch does not keep its Python half alive
+        self._group = dist.ProcessGroupNCCL(self._store, trees.index, trees.size, options)
         self._group.eager_connect_single_device(device)
         self._aborting = threading.Thread(target=self._abort, name="abort", daemon=True)
         self._aborting.start()
 
     def home(self, device: torch.device) -> torch.device:
-        return device if device == self._device else self._gloo.home(device)
+        return device if device == self._device else self.messages.home(device)
 
     def reduce(self, tensor: torch.Tensor) -> Wait:
         if tensor.device != self._device:
-            return self._gloo.reduce(tensor)
+            return self.messages.reduce(tensor)
         return self._begin(self._group.allreduce, tensor, dist.AllreduceOptions())
 
     def broadcast(self, tensor: torch.Tensor, root: int) -> Wait:
         if tensor.device != self._device:
-            return self._gloo.broadcast(tensor, root)
+            return self.messages.broadcast(tensor, root)
         options = dist.BroadcastOptions()
         options.rootRank = root
         return self._begin(self._group.broadcast, tensor, options)
@@ -97,7 +99,7 @@ class Nccl:
         self._given_up.set()
 
     def close(self) -> None:
-        self._gloo.close()
+        self.messages.close()
         self._aborting.join()
 
     def _abort(self) -> None:
@@ -142,14 +144,31 @@ def _stream(device: torch.device) -> Any:
     return torch.cuda.Stream(device, HIGH_PRIORITY)
 
 
-class _Ids(Cards):
-    """The store that NCCL forms through. A twin sets one id at most, and need not read any."""
+class _Ids(dist.Store):  # type: ignore[misc]
+    """The store that NCCL forms through. A twin sets one id at most, and need not read any.
+
+    PyTorch's TCPStore would ask the name servers about each connection, and wait for them.
+    """
+
+    def __init__(self, exchange: Exchange) -> None:
+        super().__init__()
+        self._exchange: Exchange | None = exchange
+        self._values: dict[str, bytes] = {}
 
     def set(self, key: str, value: bytes) -> None:
-        super().set(key, value)
-        self.exchange()
+        self._values[key] = value
+        self._share()
 
+    def get(self, key: str) -> bytes:
+        self.wait([key])
+        return self._values[key]
 
-def _store(gloo: Gloo) -> Cards:
-    """PyTorch's TCPStore would ask the name servers about each connection, and wait for them."""
-    return _Ids(gloo.exchange)
+    def wait(self, keys: list[str], timeout: timedelta | None = None) -> None:
+        self._share()
+        if missing := set(keys) - self._values.keys():
+            raise RuntimeError(f"no twin has set {missing}")
+
+    def _share(self) -> None:
+        exchange, self._exchange = self._exchange, None
+        for each in exchange(msgspec.msgpack.encode(self._values)) if exchange else ():
+            self._values |= msgspec.msgpack.decode(each, type=dict[str, bytes])

@@ -117,6 +117,9 @@ class Runtime:
                 self.tell(self.driver.introduce, group, card)
 
     def formed(self, group: int) -> None:
+        for each in self._groups:
+            if each.is_over:
+                each.break_calls()
         self.tell(self.driver.formed, group)
 
     def unformed(self, group: int, error: Exception) -> None:
