@@ -6,7 +6,7 @@ torch = pytest.importorskip("torch")
 
 from tests.pytorch.test_loops import ENDLESS, assert_trained_rightly, loop, spans  # noqa: E402, F401
 from tests.pytorch.test_transformer import FAULTS, train  # noqa: E402
-from tests.run.conftest import run  # noqa: E402, F401
+from tests.run.conftest import run, script, until  # noqa: E402, F401
 
 pytestmark = [
     pytest.mark.job,
@@ -65,3 +65,24 @@ def test_a_pipeline_of_fsdp_stages_recovers_on_nccl(run, tmp_path, faults):  # n
 
 def test_sharded_stages_recover_on_nccl(run, tmp_path):  # noqa: F811
     train(run, tmp_path / "checkpoints", ["kill:passes:5:0:3"], shards=2)
+
+
+PROVES = """
+import sys, torch, firstfault.torch
+from firstfault.torch.checks import fused
+torch.cuda.set_device(0)
+torch.manual_seed(0)
+job = firstfault.torch.join(sys.argv[1], reduce_over="auto")
+model = torch.nn.Linear(300, 300).cuda()
+job.track(model, torch.optim.SGD(model.parameters()))
+for step in job.steps(5):
+    with step:
+        model(torch.full([300], step.batch + 1.0).cuda()).sum().backward()
+print("summed by", type(job._runtime.latest_group().backend).__name__, len(fused.PROVED), flush=True)
+"""
+
+
+def test_nccl_and_the_kernels_prove_themselves_and_are_used(run, tmp_path):  # noqa: F811
+    job = run("--elastic", "--local-hosts=2", script(tmp_path, PROVES), tmp_path / "saved")
+    until(lambda: job.output.count("summed by ") >= 2)
+    assert job.output.count("Nccl 1") == 2, job.output

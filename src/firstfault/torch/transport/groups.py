@@ -40,20 +40,27 @@ class Needs(NamedTuple):
     """What a rank's gradients ask of its groups."""
 
     gpu: torch.device | None = None  # that holds them, if they are to go over NCCL
+    proof: Callable[[Trees, torch.device], bool] | None = None  # that NCCL must pass first
 
     def form(self, host: str, exchange: Exchange, index: int, size: int, links: Sockets) -> Backend:
         backend: Backend = (trees := Trees(host, exchange, index, size, links))
         try:
-            # Twins that differ in this will be refused, and must get that far. It also keeps any
+            # Twins that differ in these will be refused, and must get that far. It also keeps any
             # from having formed while another would try again.
-            if trees.combine(b"+" * bool(self.gpu), min) and self.gpu and size > 1:
-                backend = Nccl(trees, self.gpu)
+            asked = trees.combine(bytes([bool(self.gpu), bool(self.proof)]), _if_alike)
+            gpu = self.gpu if asked and size > 1 else None
+            if gpu and (self.proof is None or self.proof(trees, gpu)):
+                backend = Nccl(trees, gpu)
                 trees.combine(b"", min)
         except (RuntimeError, OSError):
             backend.abort()
             backend.close()
             raise
         return backend
+
+
+def _if_alike(parts: list[bytes]) -> bytes:
+    return parts[0] if len(set(parts)) == 1 else b""
 
 
 class Listener(Protocol):

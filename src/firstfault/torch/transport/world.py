@@ -23,6 +23,7 @@ from firstfault.torch.state import unsynced
 from firstfault.torch.transport import nccl
 from firstfault.torch.transport.backends import TIMEOUT
 from firstfault.torch.transport.notes import Meet
+from firstfault.torch.transport.proof import Proof
 from firstfault.torch.transport.runtime import Runtime
 from firstfault.wire.network import bind
 from firstfault.wire.peers import Address
@@ -42,7 +43,9 @@ class World:
         self._ranks = topology.ranks_of(runtime.replica)
         if dist.is_initialized() and dist.get_world_size() != topology.shards:
             raise RefusalError(_ONE_WORLD)
-        self.reduces_over_nccl = reduce_over == "nccl" and nccl.is_available()
+        self.reduces_over_nccl = reduce_over in ("auto", "nccl") and nccl.is_available()
+        is_to_prove = reduce_over == "auto" and nccl.is_available()
+        self.proof = Proof(runtime.say, runtime.tracker.long_section).holds if is_to_prove else None
         if nccl.is_available():
             nccl.allow_shared_gpus(runtime.job, runtime.sender.rank, runtime.mesh.address.host)
         if self.reduces_over_nccl:

@@ -1,0 +1,138 @@
+"""NCCL proves itself on these machines before a job's gradients depend on it.
+
+A survivor must be able to abort a communicator and form another. Where that hangs, no thread can be
+got back, so each twin first tries it in a child process, which can be killed. The children form a
+group, sum known values, abort a sum that one of them never enters, and form and sum again. Their
+ranks pass their cards on. A process that joins later takes its twins' word, and holds nobody up.
+"""
+
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from contextlib import AbstractContextManager, suppress
+from multiprocessing.connection import Connection, Pipe
+
+import torch
+
+from firstfault.torch.transport.backends import Backend, Exchange
+from firstfault.torch.transport.copying import Sockets
+from firstfault.torch.transport.groups import EXIT_WAIT_S, Needs
+from firstfault.torch.transport.trees import Trees
+
+LIMIT_S = 120  # for an import from a cold file system, and two communicators of many replicas
+COMMAND = sys.executable, "-m", __spec__.name
+VALUES = 1 << 22  # enough for NCCL to choose as it does for gradients
+MAX_REASON = 300
+_CARD, _PASSED, _FAILED = b"#", b"+", b"-"  # how a child's words begin, in this order
+
+
+class Proof:
+    def __init__(
+        self, say: Callable[[str], None], lasting: Callable[[float], AbstractContextManager[None]]
+    ) -> None:
+        self._say, self._lasting = say, lasting
+        self._outcome = b""
+        self._child: subprocess.Popen[bytes] | None = None
+
+    def holds(self, trees: Trees, device: torch.device) -> bool:
+        """While a group forms. All twins get the same answer."""
+        if not (outcome := trees.combine(self._outcome, _best)):
+            with self._lasting(LIMIT_S):
+                outcome = self._run(trees, device)
+            if outcome != _PASSED and trees.index == 0:
+                self._say(
+                    "NCCL failed its self-test, so gradients cross replicas through host memory, "
+                    f"which is many times slower: {outcome[1:].decode(errors='replace')}"
+                )
+        self._outcome = outcome
+        return outcome == _PASSED
+
+    def _run(self, trees: Trees, device: torch.device) -> bytes:
+        if self._child:  # of a group that has been given up
+            self._child.kill()
+        line, theirs = Pipe()
+        given = theirs.fileno(), trees.host, trees.index, trees.size, device
+        not_a_rank = {k: v for k, v in os.environ.items() if not k.startswith("FIRSTFAULT_")}
+        with theirs:
+            # What it prints on the way would read as this host's own errors.
+            self._child = child = subprocess.Popen(
+                [*COMMAND, *map(str, given)], env=not_a_rank, pass_fds=[theirs.fileno()],
+                stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL,
+            )  # fmt: skip
+        end_s = time.monotonic() + LIMIT_S
+        try:
+            while True:
+                own = _next_word(line, end_s)
+                if self._child is not child:
+                    raise RuntimeError("the group was given up while NCCL was tried")
+                if not (last := max(words := trees.exchange(own))).startswith(_CARD):
+                    return last
+                with suppress(OSError):  # its next word says so
+                    line.send([each[1:] for each in words])
+        finally:
+            child.kill()
+            line.close()
+            with suppress(subprocess.TimeoutExpired):  # until it has given the GPU's memory back
+                child.wait(EXIT_WAIT_S)
+
+
+def _best(outcomes: list[bytes]) -> bytes:
+    """A pass means that all passed, so it outweighs the failure of a try that was cut short."""
+    return min(filter(None, outcomes), default=b"")
+
+
+def _next_word(line: Connection, end_s: float) -> bytes:
+    try:
+        if line.poll(max(end_s - time.monotonic(), 0.0)):
+            return line.recv_bytes()
+    except (EOFError, OSError):
+        return _FAILED + b"its process crashed"
+    return _FAILED + f"it did not end in {LIMIT_S} s".encode()
+
+
+def prove(host: str, exchange: Exchange, index: int, size: int, device: torch.device) -> None:
+    pattern = (torch.arange(VALUES, device=device) % 7).float()
+    expected = pattern * sum(each % 3 + 1 for each in range(size))
+
+    def form_and_sum() -> Backend:
+        backend = Needs(gpu=device).form(host, exchange, index, size, Sockets())
+        backend.reduce(total := pattern * (index % 3 + 1))()
+        if not total.equal(expected):
+            raise RuntimeError("a sum of known values came out wrong")
+        exchange(b"")  # or a twin that has yet to end it would meet the abort
+        return backend
+
+    first, unused = form_and_sum(), pattern.clone()
+    wait = first.reduce(unused) if index else int
+    exchange(b"")
+    first.abort()
+    with suppress(RuntimeError):
+        wait()
+    first.close()
+    form_and_sum()
+
+
+def main() -> None:
+    descriptor, host, index, size, device = sys.argv[1:]
+    signal.alarm(2 * LIMIT_S)  # in case its rank has died
+    line = Connection(int(descriptor))
+
+    def exchange(card: bytes) -> list[bytes]:
+        line.send_bytes(_CARD + card)
+        return list(line.recv())
+
+    try:
+        try:
+            prove(host, exchange, int(index), int(size), torch.device(device))
+            line.send_bytes(_PASSED)
+        except Exception as error:
+            line.send_bytes(_FAILED + " ".join(str(error).split())[:MAX_REASON].encode())
+    finally:
+        os._exit(0)  # a communicator's destructor may wait for its peers
+
+
+if __name__ == "__main__":
+    main()
