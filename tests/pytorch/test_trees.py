@@ -9,9 +9,12 @@ import pytest
 
 torch = pytest.importorskip("torch")
 
-from firstfault.torch.transport import summing  # noqa: E402
+from firstfault.evidence.logs.classify import classify  # noqa: E402
+from firstfault.torch.transport import copying, summing  # noqa: E402
 from firstfault.torch.transport.copying import Sockets  # noqa: E402
+from firstfault.torch.transport.groups import Aborted, end_threads  # noqa: E402
 from firstfault.torch.transport.trees import Trees, layout  # noqa: E402
+from tests.pytorch.test_buckets import TWINS, Job, Twin  # noqa: E402
 
 
 @pytest.fixture
@@ -150,3 +153,82 @@ def test_a_sum_that_is_made_again_has_the_same_bits(twins):
         return all(each.equal(sums[0]) for each in sums)
 
     assert all(results(twins(7, again)))
+
+
+SIZE = 7
+EVERY_LINK = [
+    (number, child)
+    for number, tree in enumerate(layout(SIZE))
+    for child in range(SIZE)
+    if tree.parent(child) is not None
+]
+
+
+def sum_and_talk(trees):
+    wait = trees.reduce(torch.ones(1000))
+    trees.exchange(b"")
+    wait()
+    trees.combine(b"", min)
+
+
+@pytest.mark.parametrize(("tree", "child"), EVERY_LINK)
+def test_any_link_that_is_cut_fails_every_twin(twins, tree, child):
+    have_formed = threading.Barrier(SIZE)
+
+    def work(trees):
+        if trees.index == child:
+            trees._nodes[tree].parent._sock.shutdown(socket.SHUT_RDWR)
+        have_formed.wait()
+        with pytest.raises(RuntimeError, match="Connection closed by peer") as raised:
+            sum_and_talk(trees)
+        return str(raised.value)
+
+    errors = results(twins(SIZE, work))
+    assert {classify(f"[rank0]: RuntimeError: {each}").kind for each in errors} == {"remote_closed"}
+
+
+@pytest.mark.parametrize("way", ["read_into", "write"])
+@pytest.mark.parametrize("tree", [0, 1], ids=["messages", "sums"])
+def test_a_link_that_falls_silent_holds_nobody_who_aborts(tree, way):
+    """Its end in the last twin drops all that it is given, or is never read."""
+    job, is_cut, may_end = Job(Twin() for _ in range(TWINS)), threading.Event(), threading.Event()
+    job.form()
+    groups = [twin.twins.group for twin in job]
+    link = groups[-1].backend._nodes[tree].parent
+    silent = {
+        "write": lambda _: is_cut.set(),
+        "read_into": lambda _: (is_cut.set(), may_end.wait()),
+    }
+    setattr(link, way, silent[way])
+
+    def step(twin):
+        call = twin.twins.group.reduce(torch.ones(3))
+        twin.twins.exchange(b"")
+        twin.twins.wait_for(call)
+        twin.twins.exchange(b"")
+
+    with ThreadPoolExecutor(TWINS) as pool:
+        steps = [pool.submit(step, twin) for twin in job]
+        assert is_cut.wait(60)
+        for group in groups:
+            group.abort()
+        assert isinstance(steps[-1].exception(60), Aborted)
+    job.form()
+    job.plain_step()
+    may_end.set()
+    end_threads(groups)
+    assert not any(group.is_alive for group in groups)
+    job.end()
+
+
+def test_connecting_to_a_twin_that_never_answers_ends(monkeypatch):
+    """Linux drops the SYNs for a listener whose queue is full."""
+    monkeypatch.setattr(copying, "CONNECT_S", 0.2)
+    with socket.create_server(("127.0.0.1", 0), backlog=0) as deaf:
+        card = struct.pack("<IH16s", 0, deaf.getsockname()[1], b"") + b"127.0.0.1"
+        with (
+            socket.create_connection(deaf.getsockname()),
+            pytest.raises(RuntimeError, match="timed out") as raised,
+        ):
+            Trees("127.0.0.1", lambda own: [card, own], 1, 2, Sockets())
+    assert classify(f"[rank0]: RuntimeError: {raised.value}").kind == "connect_failed"

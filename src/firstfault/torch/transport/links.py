@@ -6,6 +6,8 @@ shows the token on that parent's card. Closing the group's `Sockets` ends any wa
 Only connecting has a time-out. A twin that is late is for the coordinators to judge.
 """
 
+import errno
+import os
 import secrets
 import socket
 import struct
@@ -130,7 +132,8 @@ def _call(card: bytes, tree: int, place: int, host: str, sockets: Sockets) -> Li
     try:
         link = Link(sockets.connect(peer, host), peer)
     except OSError as error:
-        raise RuntimeError(f"connect [{peer.host}]:{peer.port} to a peer failed: {error}") from None
+        why = os.strerror(error.errno or errno.ETIMEDOUT)  # as Gloo has it, for the log patterns
+        raise RuntimeError(f"connect [{peer.host}]:{peer.port}: {why}") from None
     link.write(_GREETING.pack(token, tree, place))
     return link
 
