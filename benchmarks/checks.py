@@ -20,6 +20,7 @@ import torch
 from firstfault.torch.checks import checksums, sketches, sums
 from firstfault.torch.checks.clipping import Change
 from firstfault.torch.checks.self_test import SelfTest, prove_kernels
+from firstfault.torch.state import digests
 from firstfault.torch.transport.averaging import Averager, Offer
 
 SIZES = {"3m": (4, 192, 8192), "82m": (6, 768, 50304), "1.3b": (24, 2048, 50304)}
@@ -108,6 +109,10 @@ def report(title, weights):
         figures = f"{statistics.median(ms):.2f} ({ms[0]:.2f}-{ms[-1]:.2f})"
         print(f"{name:28}{passes:8}{1e3 * passes * each_s:10.2f}   {figures}")
     if weights[0].is_cuda:
+        for name, hasher in ("on the host", None), ("in place", checksums.where_they_lie):
+            began_s = time.perf_counter()
+            digests.of_tree(weights, hasher)
+            print(f"a digest of the weights {name}: {1e3 * (time.perf_counter() - began_s):.1f} ms")
         step = next(running)
         with torch.profiler.profile(activities=[torch.profiler.ProfilerActivity.CUDA]) as profile:
             step()

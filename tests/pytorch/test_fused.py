@@ -9,6 +9,7 @@ torch = pytest.importorskip("torch")
 
 from firstfault.torch.checks import checksums, fused, native, signs, sketches  # noqa: E402
 from firstfault.torch.checks.self_test import prove_kernels  # noqa: E402
+from firstfault.torch.state import digests  # noqa: E402
 
 BLOCK = fused.ROWS * signs.WIDTH
 LENGTHS = [1, 2, 3, 5, signs.WIDTH - 1, signs.WIDTH, BLOCK - 1, BLOCK, BLOCK + 1, 3 * BLOCK + 7]
@@ -74,6 +75,21 @@ def test_tensors_that_the_kernels_cannot_read_are_checked_beside_the_others(devi
     assert beside == plain_hashes(parts[:1])
     assert checksums.finish(checksums.begin(parts)) == hashes
     assert found.sketch == pytest.approx(plain.sketch, abs=0.01)
+
+
+def test_a_states_digest_shows_any_change_and_not_where_or_how_it_was_hashed(device):
+    def digest(large, small):
+        return digests.of_tree({"large": large, "small": small}, checksums.where_they_lie)
+
+    large, small = torch.randn(200, 200, device=device), torch.randn(5, device=device)
+    plain = digest(large, small)
+    assert digest(large.cpu(), small.cpu()) == plain
+    for each in device, torch.device("cpu"):
+        assert prove_kernels(each, torch.float32) == ""
+    assert digest(large, small) == digest(large.cpu(), small) == plain
+    (changed := large.clone())[-1, -1] += 1
+    others = changed, large.view(100, 400), large.view(torch.int32), large.T
+    assert len({plain, digest(large, -small), *(digest(each, small) for each in others)}) == 6
 
 
 def test_kernels_that_give_other_numbers_are_not_used(device, monkeypatch):

@@ -15,6 +15,7 @@ from firstfault.torch.state import digests, snapshot, threads
 
 PIECE_BYTES = 32 << 20  # a device needs three times this while it hashes
 WORD_BYTES = 8
+LEAST_BYTES = 1 << 16  # a smaller tensor is sooner read by the host than by plain operators
 # SplitMix64's increment, and its finalizer's shifts and multipliers, as signed numbers.
 _INCREMENT = 0x9E3779B97F4A7C15 - (1 << 64)
 _ROUNDS = (30, 0xBF58476D1CE4E5B9 - (1 << 64)), (27, 0x94D049BB133111EB - (1 << 64)), (31, 1)
@@ -46,6 +47,29 @@ def finish(begun: Sequence[Checksum]) -> list[bytes]:
 
 def of_all(parts: Sequence[torch.Tensor]) -> int:
     return xxhash.xxh3_64_intdigest(b"".join(finish(begin(parts))))
+
+
+def where_they_lie(tensors: Sequence[torch.Tensor]) -> list[bytes]:
+    """For the digest of a GPU's state, which twins compare and nothing stores.
+
+    A large tensor has the device's hash in host memory too, since twins may offload differently.
+    """
+    at_once = fused.hashes({at: each for at, each in enumerate(tensors) if _is_taken(each)})
+    large = {
+        at: at_once[at] if at in at_once else on_device(each)
+        for at, each in enumerate(tensors)
+        if each.nbytes >= LEAST_BYTES
+    }
+    hashed = dict(zip(large, finish([*large.values()]), strict=True))
+    small = iter(digests.of_tensors([each for at, each in enumerate(tensors) if at not in large]))
+    return [
+        repr((each.dtype, tuple(each.shape))).encode() + hashed[at] if at in large else next(small)
+        for at, each in enumerate(tensors)
+    ]
+
+
+def _is_taken(tensor: torch.Tensor) -> bool:
+    return tensor.nbytes >= LEAST_BYTES and fused.takes(tensor)
 
 
 def _on_host(part: torch.Tensor) -> bytes:

@@ -46,10 +46,11 @@ class SelfTest:
 
 
 def worth_kernels(parameters: Sequence[torch.Tensor]) -> set[tuple[torch.device, torch.dtype]]:
-    """The devices and types of these weights and of their gradients."""
+    """The devices and types of these weights, their gradients, and an optimizer's state."""
     is_large = sum(each.nbytes for each in parameters if each.is_cpu) >= LEAST_CPU_BYTES
     some = (each for each in parameters if each.is_cuda or (each.is_cpu and is_large))
-    return {(each.device, dtype) for each in some for dtype in (each.dtype, summed_as(each))}
+    kinds = {(p.device, dtype) for p in some for dtype in (p.dtype, summed_as(p), torch.float32)}
+    return kinds and kinds | {(torch.device("cpu"), torch.float32)}
 
 
 def prove_kernels(device: torch.device, dtype: torch.dtype) -> str:

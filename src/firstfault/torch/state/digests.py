@@ -1,6 +1,6 @@
 """Equal states have equal digests, in any process and whatever their keys' order."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from operator import index
 from typing import Any
 
@@ -11,14 +11,16 @@ import xxhash
 from firstfault.torch import skeleton
 from firstfault.torch.state import snapshot, threads
 
-
-def of_tree(tree: object) -> bytes:
-    return xxhash.xxh3_128_digest(msgspec.msgpack.encode(sorted(by_path(tree).items())))
+Hasher = Callable[[Sequence[torch.Tensor]], list[bytes]]
 
 
-def by_path(tree: object) -> dict[str, bytes]:
+def of_tree(tree: object, hasher: Hasher | None = None) -> bytes:
+    return xxhash.xxh3_128_digest(msgspec.msgpack.encode(sorted(by_path(tree, hasher).items())))
+
+
+def by_path(tree: object, hasher: Hasher | None = None) -> dict[str, bytes]:
     tensors = snapshot.dense(tree)
-    known = dict(zip(tensors, of_tensors(list(tensors.values())), strict=True))
+    known = dict(zip(tensors, (hasher or of_tensors)(list(tensors.values())), strict=True))
     return {path: known.get(path) or _of_leaf(leaf) for path, leaf in skeleton.leaves(tree)}
 
 
