@@ -15,7 +15,7 @@ _HOOKS = """
 
 
 def check(args: Any) -> None:
-    check_version("transformers", "5.3", "6")
+    check_version("transformers", "5.10", "6")  # 5.4 divides by the accumulation twice
     check_version("accelerate", "1.10", "2")
     check_hooks("transformers", transformers.Trainer, _HOOKS)
     check_settings(NAME, _unsupported(args))
