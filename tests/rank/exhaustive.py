@@ -1,6 +1,7 @@
 """An exhaustive model of the step protocol, driving the production `Driver` with its own messages.
 
-    python -m tests.rank.exhaustive REPLICAS STAGES STEPS CHANGES [scratch] [gather] [DOUBT] [walks=N]
+    python -m tests.rank.exhaustive REPLICAS STAGES STEPS CHANGES [scratch] [gather] [DOUBT]
+        [standby=K] [batches=N] [walks=N]
 
 Views come from the production `JobState`. At any moment a coordinator may restart a replica, sit
 one out, admit one (ready or not, at once or at a boundary), regroup, or restart everything from a
@@ -22,6 +23,10 @@ With a DOUBT, the first step is held. `wrong`: the last rank's gradient is wrong
 repeated its batch, and is left out if it has no twin. `bare`: the same, but the first stage can
 repeat nothing. Checked then too: no step is decided with that gradient in it, or with sums that
 were told of different doubts, and a rank repeats only what it was lent.
+
+With `standby` of the replicas, or a global batch of `batches`, shares and seats follow the production
+rules. Checked then too: no batch is trained twice, a global batch is whole, and only a step that
+loses a replica is short or long, while the standbys last.
 """
 
 import random
@@ -38,7 +43,8 @@ from firstfault.rank.driver.messages import Checked, Part, Word
 from firstfault.rank.driver.vote import EMPTY
 from firstfault.rank.fence import Sender
 from firstfault.recovery.state import JobState
-from tests.rank.model_rank import TORN, Processes, Sealed, Violation
+from tests.rank.model_batches import Batches, Violation
+from tests.rank.model_rank import TORN, Processes, Sealed
 
 __all__ = ["Model", "Violation"]
 
@@ -49,7 +55,9 @@ class World(NamedTuple):
     log: tuple  # the coordinators' records
     processes: frozenset
     mail: frozenset  # of (rank, generation, message)
-    board: frozenset  # of (tag, step, rank, state, gradient, repeated): the parts of reductions
+    board: (
+        frozenset  # of (tag, step, rank, state, gradient, work, repeated): the parts of reductions
+    )
     decided: frozenset  # of (stage, state)
     saved: frozenset  # of (step, stage)
 
@@ -57,14 +65,17 @@ class World(NamedTuple):
 class Model:
     def __init__(
         self, replicas, stages, steps, changes, scratch=False, gather=False, only=None,
-        wrong=False, bare=False,
+        wrong=False, bare=False, standby=0, batches=0,
     ):  # fmt: skip
         """`only` narrows the search to one sequence of changes, or of their kinds."""
-        self.job = Job(pp=stages, dp=replicas, ranks_per_host=1, hosts=("h",) * replicas * stages)
+        hosts = ("h",) * replicas * stages
+        self.job = Job(pp=stages, dp=replicas, ranks_per_host=1, hosts=hosts, standby=standby)
         self.topology, self._processes = Topology(self.job), Processes(steps, gather)
         self.changes, self.scratch, self.gather, self.only = changes, scratch, gather, only
         self.wrong, self.bare = wrong or bare, bare
         self.reached = self._processes.reached
+        self._batches = Batches(self.job, batches, self.reached) if standby or batches else None
+        self._processes.batches = self._batches
         for name in ("_state", "_sealed", "_start", "_posts", "_try_forgery", "_is_silent"):
             setattr(self, name, cache(getattr(self, name)))
 
@@ -243,16 +254,19 @@ class Model:
         if isinstance(asked, effects.Align):
             changes = {"weights": parts[asked.source][0]}
         else:
-            if {state for state, _, _ in parts.values()} != {
-                shell.weights
-            } or shell.weights == TORN:
+            if {state for state, *_ in parts.values()} != {shell.weights} or shell.weights == TORN:
                 raise Violation("twins in one view hold different states")
-            if {gradient for _, gradient, _ in parts.values()} != {shell.weights}:
+            if {gradient for _, gradient, *_ in parts.values()} != {shell.weights}:
                 raise Violation("a sum holds a stale gradient")
             members = tuple(map(self.topology.replica, shell.twins))
             doubt, is_wrong = self._doubt(process, asked, members, parts)
             total = process.driver.view.number, members, key[0], asked.doubt
             changes = {"total": (*total, TORN) if is_wrong else total}
+            if self._batches:
+                works = {self.topology.replica(rank): part[2] for rank, part in parts.items()}
+                said, computed = ({r: each[at] for r, each in works.items()} for at in (0, 1))
+                hand, doubt, work = self._batches.reduce(shell.hand.content, asked, said, computed)
+                changes = {"total": (*total, work), "hand": Sealed(hand)}
         call = "reduced", asked.group, None, 0, doubt
         return [self._act(world, process, *call, operation=None, **changes)]
 
@@ -307,7 +321,8 @@ class Model:
             elif not isinstance(effect, effects.Post):
                 gradient = after.shell.gradient if isinstance(effect, effects.Reduce) else None
                 key = driver._stepping._tag, getattr(effect, "step", -1)
-                board |= {(*key, after.rank, after.shell.weights, gradient, after.shell.repeated)}
+                part = after.shell.weights, gradient, self._work(after.shell), after.shell.repeated
+                board |= {(*key, after.rank, *part)}
         posts = tuple(Sealed(each) for each in outward if isinstance(each, effects.Post))
         mail |= self._posts(world.log, after, posts) if posts else frozenset()
         if driver.checkpoint and any(
@@ -323,8 +338,16 @@ class Model:
         processes = world.processes - {before} | ({after} if driver.phase != "ended" else set())
         return World(world.log, processes, mail, board, decided, saved)
 
+    def _work(self, shell):
+        if shell.hand is None:
+            return None
+        members = tuple(map(self.topology.replica, shell.twins))
+        return self._batches.say(shell.hand.content, members), shell.computed
+
     def _check_decision(self, world, process, decision):
         driver, state = process.driver, process.shell.weights
+        if self._batches:
+            self._batches.check(state)
         if decision.view < driver.view.regroup:
             is_in = driver.view.trains(driver.replica)
             self.reached.add("decided in a regroup" if is_in else "decided while out")
@@ -400,12 +423,13 @@ class Model:
 
 if __name__ == "__main__":
     options = dict.fromkeys([word for word in sys.argv[5:] if "=" not in word], True)
-    size, walks = [*map(int, sys.argv[1:5])], sys.argv[-1].partition("walks=")[2]
+    options |= {k: int(v) for k, _, v in (word.partition("=") for word in sys.argv[5:]) if v}
+    size, walks = [*map(int, sys.argv[1:5])], options.pop("walks", 0)
     model, reached = Model(*size, **options), set()
-    for walked in range(int(walks or 0)):
+    for walked in range(walks):
         if walked % 100 == 0:  # or its caches would grow for ever
             model = Model(*size, **options)
         model.walk(random.getrandbits(32))
         reached |= model.reached
-    done = f"{int(walks):,} walks" if walks else f"{model.explore():,} states"
+    done = f"{walks:,} walks" if walks else f"{model.explore():,} states"
     print(f"{done}, no violation; reached: {', '.join(sorted(reached | model.reached))}")

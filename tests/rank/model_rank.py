@@ -18,13 +18,10 @@ from firstfault.rank.driver.core import Driver
 from firstfault.rank.driver.messages import News
 from firstfault.rank.fence import Fence
 from firstfault.rank.routes import Route, Routes
+from tests.rank.model_batches import Violation
 
 TORN = ("torn",)
 _ONLY_PUBLISHED = {"moves", "_shown", "done", "familiar", "_connected_ahead", "_turn"}
-
-
-class Violation(Exception):
-    pass
 
 
 @dataclass(frozen=True)
@@ -42,6 +39,8 @@ class Shell:
     total: tuple | None = None  # the latest finished sum
     lent: tuple = ()  # the repeats whose inputs it holds
     repeated: frozenset = frozenset()  # those that it has run in this step
+    hand: object = None  # sealed, in a job with a standby or a global batch
+    computed: tuple = ()  # the batches that its gradient is of
 
 
 @dataclass(eq=False)
@@ -58,6 +57,7 @@ class Processes:
     def __init__(self, steps, gathers):
         self._steps, self._gathers, self._interned = steps, gathers, {}
         self.reached = set()  # rare paths that were taken
+        self.batches = None
         self.call = cache(self._call)
 
     def start(self, topology, sender, view, restored):
@@ -71,6 +71,8 @@ class Processes:
         """Returns the process after this input, with the effects that reach beyond it."""
         driver, shell = _copy(process.driver), replace(process.shell, **changes)
         arguments = [each.content if isinstance(each, Sealed) else each for each in arguments]
+        if method in ("applied", "fetched") and self.batches and shell.weights != TORN:
+            driver.seat(self.batches.seated(shell.weights))
         todo, outward = getattr(driver, method)(*arguments), []
         if method == "applied":
             shell = self._next_attempt(shell, driver)
@@ -89,6 +91,11 @@ class Processes:
     def _next_attempt(self, shell, driver, step=None):
         ends = (driver.step if step is None else step) >= self._steps or driver.is_overtaken
         gradient = shell.loaded or shell.weights
+        if self.batches and not ends and gradient != TORN:
+            driver.seat(self.batches.seated(gradient))
+            hand = shell.hand and shell.hand.content
+            hand, computed = self.batches.open(hand, driver.replica, gradient)
+            shell = replace(shell, hand=Sealed(hand), computed=computed)
         return replace(shell, doing="leaving" if ends else "computing", gradient=gradient)
 
     def _carry_out(self, effect, driver, shell, todo, outward):
@@ -133,6 +140,11 @@ class Processes:
                 self.reached.add("repeated" if driver.phase == "stepping" else "repeated while out")
                 answers, repeated = (*shell.answers, effect), shell.repeated | {*effect.repeats}
                 return replace(shell, doing="computing", answers=answers, repeated=repeated)
+            case effects.More():
+                hand, computed = self.batches.take_dealt(shell.hand.content, shell.computed)
+                answers = (*shell.answers, ("more", computed))
+                shell = replace(shell, hand=Sealed(hand), computed=computed)
+                return replace(shell, doing="computing", answers=answers)
             case effects.Begin() | effects.Again():
                 return self._begin(effect, driver, shell)
             case effects.Decided():

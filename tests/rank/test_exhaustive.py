@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from firstfault.rank import seats, shares
 from firstfault.rank.driver import core, regroup
 from firstfault.rank.driver.regroup import NOWHERE
 from firstfault.rank.driver.script import Script
@@ -194,3 +195,66 @@ def test_a_regroup_decides_a_wrong_sum_when_a_rank_that_doubts_it_is_prepared(mo
 
     monkeypatch.setattr(Stepping, "prepare", trusting)
     caught("wrong gradient", 2, 1, 1, 1, wrong=True)
+
+
+# The replicas, with a standby or none, and the global batch if there is one.
+FEATURES = {
+    "a shadow": (2, {"standby": 1}, "covered"),
+    "a shadow under a global batch": (2, {"standby": 1, "batches": 1}, "covered"),
+    "all share": (2, {"standby": 1, "batches": 3}, "dealt anew"),
+    "no standby": (2, {"batches": 3}, "dealt anew"),
+}
+
+
+@pytest.mark.parametrize("feature", FEATURES)
+def test_no_schedule_trains_a_batch_twice_or_changes_a_step_that_loses_nobody(feature):
+    replicas, options, rare = FEATURES[feature]
+    assert rare in explored(replicas, 1, 2, 1, **options)
+
+
+@pytest.mark.parametrize("feature", FEATURES)
+def test_nor_does_any_in_which_the_original_returns_with_its_old_share(feature):
+    replicas, options, rare = FEATURES[feature]
+    changes = [("sit out", 0), ("admit at once", 0)]
+    assert rare in explored(replicas, 1, 2, 2, only=changes, **options)
+
+
+def test_nor_any_in_which_more_fail_than_there_are_standbys():
+    changes = [("sit out", 0), "sit out"]
+    assert "dealt anew" in explored(3, 1, 1, 2, only=changes, standby=1, batches=2)
+
+
+@pytest.mark.parametrize(
+    ("size", "options"),
+    [
+        ((3, 2, 3, 6), {"standby": 1}),
+        ((3, 2, 3, 6), {"standby": 1, "batches": 2}),
+        ((4, 1, 3, 6), {"standby": 2, "batches": 3}),
+        ((3, 2, 3, 6), {"standby": 1, "batches": 5}),
+    ],
+    ids=str,
+)
+def test_random_schedules_of_larger_jobs_with_standbys(size, options):
+    model = Model(*size, **options)
+    for seed in range(15):
+        model.walk(seed)
+    assert {"copied", "whole with one away"} <= model.reached
+
+
+def test_a_batch_is_trained_twice_when_a_shadow_counts_beside_its_principal(monkeypatch):
+    monkeypatch.setattr(seats, "shadows", lambda *_: {})
+    caught("trained twice", 2, 1, 1, 1, standby=1)
+
+
+def test_a_step_is_short_when_no_standby_takes_the_seat(monkeypatch):
+    monkeypatch.setattr(seats, "after", lambda job, seated, *_: seated)
+    caught("short or long|or none is", 3, 1, 3, 1, standby=1, only=[("sit out", 0)])
+
+
+def test_a_batch_is_trained_twice_when_a_replica_that_returns_keeps_its_old_share(monkeypatch):
+    def trusting(held, total):
+        missing = set(range(total)).difference(*held.values())
+        return {**held, min(held): held[min(held)] + tuple(sorted(missing))}
+
+    monkeypatch.setattr(shares, "deal", trusting)
+    caught("trained twice", 2, 1, 1, 2, batches=2, only=[("sit out", 0), ("admit at once", 0)])

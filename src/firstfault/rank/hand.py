@@ -1,0 +1,124 @@
+"""One rank's share of the step in flight, as twins deal it anew. `shares` has the rules.
+
+A share changes only with an answer of the driver, which all ranks of a replica get alike.
+"""
+
+from collections.abc import Collection, Mapping
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from firstfault.job.spec import Job
+from firstfault.rank import seats, shares
+from firstfault.rank.driver.doubt import Doubt
+from firstfault.rank.driver.effects import Reduce
+from firstfault.rank.shares import Share
+
+
+class Said(NamedTuple):
+    """What a rank tells its twins before a sum."""
+
+    total: int
+    deals_homes: bool
+    computed: Share
+    counts: bool
+
+
+class Hand(Struct):
+    job: Job
+    replica: int
+    total: int
+    deals_homes: bool = False
+    step: int = -1
+    share: Share = ()
+    members: tuple[int, ...] = ()  # of the step before
+    seated: seats.Seated = ()  # if the rest are shadows
+    heard: dict[int, Share] = {}  # within this step
+    has_changed: bool = False  # likewise, its share. It is then nobody's shadow
+    first: tuple[int, int] = (-1, -1)  # the latest group, and its first step
+    # What is to hold once the driver says so.
+    dealt: Share = ()
+    is_to_deal_homes: bool = False
+    is_to_begin_again: bool = False
+
+    @property
+    def homes(self) -> int:
+        return self.job.seats if self.seated or self.deals_homes else self.job.dp
+
+    @property
+    def home(self) -> Share:
+        return self._home_of(self.replica)
+
+    def open(self, step: int, total: int, members: tuple[int, ...], seated: seats.Seated) -> None:
+        self.step, self.total, self.members, self.seated = step, total, members, seated
+        self.heard, self.has_changed = {}, False
+        self.share = self.share_of(self.replica)
+
+    def share_of(self, replica: int) -> Share:
+        if replica in self.heard:
+            return self.heard[replica]
+        if self.seated:
+            opening = seats.opening(self.seated, self.homes, self.total, self.deals_homes)
+            return opening[self._principal(replica)]
+        if len(self.members) == self.job.dp == self.homes:
+            return self._home_of(replica)
+        opening = shares.opening(self.members, self.homes, self.total, self.deals_homes)
+        return opening.get(replica, ())
+
+    def shadows(self, present: Collection[int]) -> dict[int, int]:
+        """As `seats.shadows`. Only its own entry is sure, since twins' shares may have changed."""
+        found = seats.shadows(self.job, self.seated, present, self.step) if self.seated else {}
+        return {r: of for r, of in found.items() if r != self.replica or not self.has_changed}
+
+    def is_due(self, order: Reduce) -> bool:
+        """Whether twins must compare. In a group's later steps, the opening shares are right."""
+        if self.first[0] != order.group:
+            self.first = order.group, order.step
+        doubt = order.doubt
+        return self.first[1] == order.step or any([doubt.left_out, doubt.anew, doubt.deals_homes])
+
+    def say(self, is_witness: bool, is_shadow: bool) -> Said:
+        computed = () if is_witness else self.share
+        return Said(self.total, self.deals_homes, computed, not (is_witness or is_shadow))
+
+    def compare(self, said: Mapping[int, Said], doubt: Doubt) -> tuple[bool, list[int]]:
+        """Whether the shares can be summed, and whose are not what this rank last knew."""
+        held = {replica: each.computed for replica, each in said.items() if each.counts}
+        changed = [replica for replica, share in held.items() if share != self.share_of(replica)]
+        own = said[self.replica]
+        if not (own.counts or own.computed or self.heard):  # it was lent a share as that is now
+            changed = []
+        self.heard = self.heard | held
+        sound = {replica: share for replica, share in held.items() if replica not in doubt.left_out}
+        homes = doubt.deals_homes or any(each.deals_homes for each in said.values())
+        dealt = dict.fromkeys(held, ()) | (
+            shares.deal_homes(sound, self.job.seats, self.total)
+            if homes
+            else shares.deal(sound, self.total)
+        )
+        switching = [replica for replica, each in said.items() if each.deals_homes != homes]
+        again = [r for r in switching if not self._stands(said[r].computed, dealt.get(r))]
+        again = list(said) if doubt.anew > doubt.deals else again
+        self.dealt, self.is_to_deal_homes = dealt.get(self.replica, self.share), homes
+        self.is_to_begin_again = self.replica in again
+        return dealt == held and not (switching or again), changed + again
+
+    def take_dealt(self) -> Share | None:
+        """The places that it has gained, or None if it must begin again."""
+        before, self.share, self.deals_homes = self.share, self.dealt, self.is_to_deal_homes
+        self.has_changed |= self.share != before
+        is_kept = self.share[: len(before)] == before and not self.is_to_begin_again
+        return self.share[len(before) :] if is_kept else None
+
+    def _stands(self, computed: Share, dealt: Share | None) -> bool:
+        """Whether passes that knew of no homes have computed at most one, and stay at that."""
+        if not computed:
+            return True
+        return dealt == computed == shares.home(computed[0], self.job.seats, self.total)
+
+    def _home_of(self, replica: int) -> Share:
+        at = self.seated.index(self._principal(replica)) if self.seated else replica
+        return shares.home(at, self.homes, self.total) if at < self.homes else ()
+
+    def _principal(self, replica: int) -> int:
+        return seats.principal(self.job, self.seated, replica, self.step)
