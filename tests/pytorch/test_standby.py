@@ -145,12 +145,12 @@ def test_a_zombie_wakes_with_its_old_batch_while_the_standby_hangs_in_its_seat(t
 
 
 def test_a_shadow_patrols_with_no_pass_of_its_own(train):
-    assert held(train(SCRIPT, 18)) == {0, 10}  # to calibrate, and to confirm a checkpoint's record
+    assert held(train(SCRIPT, 18)) == {0}  # to calibrate
 
 
 def test_unseeded_dropout_convicts_nobody_and_is_patrolled_as_without_a_standby(train):
     done = train(SCRIPT, 18, "unseeded", is_exact=False)
-    assert held(done) == {0, 8, 10, 16} and not done.named and not short(done, 2)
+    assert held(done) == {0, 8, 16} and not done.named and not short(done, 2)
 
 
 def test_a_shadow_finds_a_quiet_error_at_that_replicas_next_turn(train):
@@ -162,7 +162,7 @@ def test_a_wrong_shadow_costs_one_test_and_only_it_is_named(train):
     done = train(SCRIPT, 16, "wrong spare0")
     assert done.named == ["spare0"] and not short(done, 2)
     again = [n for n in done.notes if n.get("committed") is False and n["replica"] == 0]
-    assert len([each for each in again if 0 < each["number"] < 8]) <= 2
+    assert len([each for each in again if 0 < each["number"] < 8]) == 2
 
 
 @pytest.mark.parametrize("total", [7, 2], ids=["all share", "one shadows"])

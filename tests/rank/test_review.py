@@ -20,6 +20,9 @@ from firstfault.rank.numbers.summary import Memory, Summary
 class Job:
     """`compute(replica, batch, times)` gives the factor by which that result is off."""
 
+    has_controls = has_a_shadow = False  # the last replica is the shadow
+    draws_alike = True  # with its principal
+
     def __init__(self, replicas, compute=lambda *_: 1.0, noise=0.0, calibrates=True, **says):
         self.replicas, self.noise, self.says = range(replicas), noise, says
         self.memory, self.step, self.new = Memory(), 0, set()
@@ -31,9 +34,18 @@ class Job:
             self.train()
         self.compute = compute
 
+    @property
+    def shadow(self):
+        return self.replicas[-1] if self.has_a_shadow else None
+
+    @property
+    def principal(self):
+        return self.step % self.shadow if self.has_a_shadow else None
+
     def gradient(self, by, of, is_shaken=False):
         self.times[by] += 1
-        sketch = np.random.default_rng([self.step, of]).normal(size=(4, SUMS))
+        batch = self.principal if of == self.shadow and self.draws_alike else of
+        sketch = np.random.default_rng([self.step, batch % 1000]).normal(size=(4, SUMS))
         sketch *= 1 + (self.noise + self.reach * is_shaken) * self.draw.normal(size=sketch.shape)
         sketch *= (factor := self.compute(by, of, self.times[by]))
         result = Measure(np.linalg.norm(sketch, axis=1), np.abs(sketch).max(axis=1), sketch)
@@ -44,10 +56,16 @@ class Job:
         """Returns the factor of each gradient that counted."""
         self.times, self.results = Counter(), {r: [] for r in self.replicas}
         self.shaken = {r: [] for r in self.replicas}
+        is_patrol = self.has_controls and self.step and self.step % review.PATROL_STEPS == 0
+        controls = [
+            self.gradient(r, review.CONTROL)[0].encode() for r in self.replicas if is_patrol
+        ]
         own = {r: self.gradient(r, 0 if r in witnesses else r) for r in self.replicas}
         known, kept, mended, self.losers, self.failed = NO_DOUBT, {}, set(), set(), set()
         for self.rounds in range(1, 20):
             shown = {r for each in known.repeats for r in each[:2]} | {
+                self.shadow,
+                self.principal,
                 *witnesses,
                 *[0] * len(witnesses),
             }
@@ -63,6 +81,9 @@ class Job:
                     shaken=tuple(self.shaken[r]),
                     standing=self.losses[r].standing(self.step),
                     slips=self.losses[r].slips(self.step),
+                    is_shadow=r == self.shadow,
+                    principal=self.principal if r == self.shadow else -1,
+                    control=controls[r] if controls else b"",
                     **self.says,
                 )
                 for r in self.replicas
@@ -76,7 +97,8 @@ class Job:
             if found.doubt == known:
                 self.memory, self.step = found.memory, self.step + 1
                 self.new -= found.proved
-                return {r: own[r][1] for r in own if r not in (*known.left_out, *witnesses)}
+                uncounted = (*known.left_out, *witnesses, self.shadow)
+                return {r: own[r][1] for r in own if r not in uncounted}
             for replica, twin in found.mends.items():
                 own[replica] = kept[replica, twin]
                 mended.add(replica)

@@ -48,10 +48,7 @@ class Shadows:
     def have_patrolled(self, seated: Collection[int], steps: int) -> bool:
         """Within so many steps."""
         is_watched = any(shadow not in self.astray for shadow, _ in self.pairs)
-        return self.are_on and is_watched and self.clean_step(seated) > max(self._step - steps, -1)
-
-    def clean_step(self, seated: Collection[int]) -> int:
-        return min(self._before.matched.get(replica, -1) for replica in seated)
+        return is_watched and self._before.has_patrolled(seated, self._step - steps)
 
     def compare(self, differs: Callable[[Measure, Measure], bool]) -> None:
         """Gradients that are zero or not finite always agree, which shows nothing."""

@@ -7,7 +7,7 @@ import torch
 
 from firstfault.torch.loop.commit import CommitPoint
 from firstfault.torch.loop.inputs import Inputs, Repeat
-from firstfault.torch.loop.work import Round, Work
+from firstfault.torch.loop.work import Round, Work, seed_for
 from firstfault.torch.state import digests
 from firstfault.torch.state.randomness import Randomness
 from firstfault.torch.transport.runtime import Runtime
@@ -59,6 +59,18 @@ class Attempt:
         items = [each.ahead() if is_at_top else each.taken() for each in own.streams]
         share = dealer.batches if dealer else ()
         return Inputs(self.batch, self.randomness, own.at_top(), items, share)
+
+    def control_inputs(self) -> Inputs:
+        """Every replica works out the same: the first one's batch, with random numbers for it."""
+        course, dealer = self._point.course, self._point.dealer
+        first = min(course.seats_now(self._job) or course.dealt)
+        share = dealer.batches_of(first) if dealer else ()
+        batch = next(iter(share), -1) if dealer else course.deal([first], self._job)[first]
+        seed_for("control", course.step, self._devices)
+        randomness = Randomness.now(self._devices)
+        self.randomness.restore(self._devices)
+        own = self._state.own.at_top() and course.own_of(first)[1]
+        return Inputs(batch, randomness, own, [], share)
 
     def set_inputs(self, seed: int, is_checked: bool) -> int:
         """Its own, or those that it repeats. Returns the number of their batch."""

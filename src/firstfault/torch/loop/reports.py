@@ -13,6 +13,7 @@ from firstfault.torch.checkpoints.saving import Checkpoints
 from firstfault.torch.checks import division, standby
 from firstfault.torch.checks.clipping import Probes
 from firstfault.torch.checks.guards import Guards
+from firstfault.torch.checks.resume import RECORDS
 from firstfault.torch.checks.same_data import SameData, SameItems
 from firstfault.torch.checks.seal import Seal
 from firstfault.torch.checks.updates import Update, Updates
@@ -20,6 +21,7 @@ from firstfault.torch.loop.attempt import Attempt
 from firstfault.torch.loop.commit import CommitPoint
 from firstfault.torch.loop.course import FIRST_CHECKS, Ending
 from firstfault.torch.loop.dealer import totals_differ
+from firstfault.torch.loop.saves import Saves
 from firstfault.torch.loop.step import OrEarlier, Step
 from firstfault.torch.loop.work import check_is_unscaled
 from firstfault.torch.refusal import RefusalError
@@ -34,6 +36,8 @@ class Ask(IntFlag):
 
     STOP = 1
     REFUSE = 2
+    CONTROL = 4  # the next step is to begin with a patrol's control batch
+    NO_CONTROL = 8  # a stream's items would have to be lent for that
 
 
 class Reports:
@@ -49,11 +53,13 @@ class Reports:
         place: Place,
         guards: Guards,
         probes: Probes,
+        saves: Saves,
     ) -> None:
         self._runtime, self._point, self._state = runtime, point, point.state
         self._checkpoints, self._updates, self._seal = checkpoints, updates, seal
         self._place, self._guards, self._probes = place, guards, probes
-        self._first_step = point.course.step
+        self._saves, self._first_step = saves, point.course.step
+        self._voted = -1, 0  # the steps that this process has just decided, and that vote's flags
         self.same_items = SameItems(self._state.own, runtime.topology.shards)
 
     def draw_as_before_the_restart(self) -> None:
@@ -74,6 +80,20 @@ class Reports:
         shared = {name: means.get(name, value) for name, value in own.items()}
         step.shared, step.reduced = OrEarlier(shared, means), True
         self._guards.close_passes(counts=True)
+
+    def asks(self, is_refusing: bool) -> int:
+        point, course = self._point, self._point.course
+        asks = Ask.STOP * point.is_to_stop | Ask.REFUSE * is_refusing
+        if point.numbers.wants_a_control(course.step, course.seats_now(self._runtime.job)):
+            asks |= Ask.CONTROL
+        return asks | Ask.NO_CONTROL * bool(self._state.own.streams)
+
+    def begin_a_patrol(self, attempt: Attempt) -> None:
+        """At a top. All ranks of a replica do so or none, since all took the same vote."""
+        point, (step, flags), self._voted = self._point, self._voted, (-1, 0)
+        is_asked = step == point.course.step and flags & Ask.CONTROL and not flags & Ask.NO_CONTROL
+        if is_asked and point.numbers.is_verified and len(point.course.dealt) > 1:
+            point.numbers.begin_with_a_control(attempt.control_inputs(), point.digest_at_top())
 
     def offer(
         self, step: Step, attempt: Attempt, parameters: list[torch.Tensor], own: bytes
@@ -127,8 +147,8 @@ class Reports:
         """
         point, course, average = self._point, self._point.course, self._point.take_average()
         view, is_saved = self._runtime.driver.view, self._checkpoints.has_begun(step.number)
-        if pack := point.numbers.decided(is_saved):
-            self._checkpoints.note_next(view, step.number, pack)
+        if record := point.numbers.decided(is_saved, self._saves.vouched_at == step.number):
+            self._checkpoints.note_next(view, step.number, record, RECORDS[not is_saved])
         self._check_standby(step)
         reports = dict(zip(decided.members, average.reports, strict=True))
         left_out = [replica for replica, report in reports.items() if report.place.is_left_out]
@@ -188,7 +208,7 @@ class Reports:
         self._seal.compare(course, [each.place.changed for each in average.reports])
         if decided.flags & (Ask.STOP | Ask.REFUSE):
             point.is_to_stop = False
-        point.is_stopped = decided.stop
+        point.is_stopped, self._voted = decided.stop, (decided.step, decided.flags)
         if decided.flags & Ask.REFUSE:
             return "refused"
         return "asked" if decided.flags & Ask.STOP else None
