@@ -6,6 +6,7 @@ from firstfault.agent.core.contract import NoInventory
 from firstfault.agent.shell.sentry import STALLED_S
 from firstfault.records import SitOut
 from firstfault.sim.checker.run import Run
+from firstfault.sim.physical.physics import Physics
 from firstfault.sim.virtual.host import STAND_IN_S, Host, Kernel
 from firstfault.sim.virtual.run import run
 from tests.virtual.scenes import fault, scene
@@ -97,3 +98,20 @@ def test_its_replica_does_not_sit_out_for_a_path_that_has_died_elsewhere(monkeyp
     )
     made = (each.record for each in Run(scenario, run(scenario)).decisions)
     assert [each.replicas for each in made if isinstance(each, SitOut)] in ([(2,)], [(3,)])
+
+
+def test_if_its_ranks_slow_down_as_it_sleeps_nothing_tells_that_from_a_freeze(monkeypatch):
+    """So both sit out, which blames nobody, and both return with no restart."""
+    stall_agents(monkeypatch)
+    monkeypatch.setattr(Physics, "kernel_runs", lambda *_: True)
+    when = {"at_s": 30.5, "for_s": 19}
+    frozen = [fault("host_freeze", "h1", **when)]
+    slow = [fault("reporter_crash", "h1", stand_in=False, **when), fault("straggler", "h1", **when)]
+    tables = {"job": {"tp": 1, "pp": 1}, "timing": {"step_s": 10.0, "collective_timeout_s": 600.0}}
+    scenarios = (scene(*faults, duration_s=85, **tables) for faults in (frozen, slow))
+    runs = [Run(scenario, run(scenario)) for scenario in scenarios]
+    (one,), (other,) = ([m for m in r.decisions if isinstance(m.record, SitOut)] for r in runs)
+    assert one.record == other.record and one.at_s == pytest.approx(other.at_s, abs=0.5)
+    for each in runs:
+        assert not (each.judgements or each.plans or each.state.aside)
+        assert each.final_replicas == [0, 1, 2, 3]

@@ -8,7 +8,9 @@ from firstfault.agent.core.probes import Prober
 from firstfault.agent.core.stillness import Pauses
 from firstfault.job.spec import CAUTIOUS_TIMING
 from firstfault.observe.roster import Roster
+from firstfault.records import SitOut
 from firstfault.sim.checker.run import Run
+from firstfault.sim.history import Started
 from firstfault.sim.physical.physics import Physics
 from firstfault.sim.virtual.run import play
 from tests.virtual.scenes import fault, scene
@@ -86,10 +88,18 @@ def test_an_agent_that_sleeps_through_the_time_out_as_its_ranks_start_is_not_nam
     } == {0}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a frozen host looks the same")
-@pytest.mark.parametrize("seed", [3072, 5011], ids=["as it starts", "while it trains"])
-def test_nor_does_its_replica_sit_out(seed):
-    assert trial("attribution", seed, is_long=True).endswith(": 0 []")
+def test_nor_does_its_replica_sit_out_for_a_step_that_is_only_uneven():
+    assert trial("attribution", 5011, is_long=True).endswith(": 0 []")
+
+
+def test_its_replica_sits_out_and_restarts_only_while_it_has_yet_to_start_a_rank():
+    scenario, who, longest_s, share = drawn("attribution", 3072, is_long=True)
+    with starved(KINDS[who], longest_s, 3072, share):
+        run = Run(scenario, play(scenario).observer.history)
+    started_s = min(each.at_s for each in run.history.of(Started) if each.host == "h2") - run.zero_s
+    acts = [made for made in run.decisions if isinstance(made.record, SitOut)]
+    acts += [made for made, plan in run.plans if plan.scope == "partial"]
+    assert len(acts) == 2 and all(made.at_s < started_s for made in acts)
 
 
 def frozen_as_it_starts(monkeypatch, spares):

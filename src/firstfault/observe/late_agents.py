@@ -3,8 +3,13 @@
 Its host and its network may be sound all the while. So a failed ping shows a cut only if the agent
 was awake for it, and a silence that the kernel does not share must outlast what agents have lately
 slept for, as a rank's stillness must outlast what it needed.
+
+Only sleepers can hide what the job really waits for. So a silence that is the job's only one need
+outlast no other host's sleep.
 """
 
+from collections.abc import Iterator
+from itertools import takewhile
 from math import inf
 
 from firstfault.job.spec import STOPPED_FACTOR, Timing
@@ -13,6 +18,7 @@ REMEMBERED_S = 120.0
 FALSE_ALARMS = 16  # in one heartbeat period; so many show that heartbeats are being held up
 MAX_SLACK_S = 8.0
 SLACK_HALF_LIFE_S = 5.0
+ANY = ""  # in place of a host
 
 
 class Slack:
@@ -40,14 +46,20 @@ class Slack:
 
 class LateAgents:
     def __init__(self) -> None:
-        self._woke_at_s: dict[str, float] = {}
-        self._longest = (0.0, -inf)  # any agent's sleep of late, and when it ended
+        self._woke_at_s: dict[str, float] = {}  # the latest last
+        # Each agent's longest sleep of late, and when that ended. Under `ANY`, any agent's.
+        self._longest: dict[str, tuple[float, float]] = {}
 
     def on_gap(self, host: str, slept_s: float, now_s: float) -> None:
         """`slept_s` is 0 if something else is known to have kept its heartbeats away."""
+        self._woke_at_s.pop(host, None)
         self._woke_at_s[host] = now_s
-        if slept_s >= self._longest_s(now_s):
-            self._longest = slept_s, now_s
+        for whose in (host, ANY):
+            if slept_s >= self._longest_s(now_s, whose):
+                self._longest[whose] = slept_s, now_s
+
+    def woken_since(self, since_s: float) -> Iterator[str]:
+        return takewhile(lambda host: self._woke_at_s[host] > since_s, reversed(self._woke_at_s))
 
     def has_just_woken(self, host: str, timing: Timing, now_s: float) -> bool:
         """Probers take this long to tell that it answers again."""
@@ -57,9 +69,9 @@ class LateAgents:
         """Whether it may yet have answers to read, and so is no witness."""
         return self.has_just_woken(host, timing, now_s - self._longest_s(now_s))
 
-    def may_sleep_s(self, timing: Timing, now_s: float) -> float:
-        return min(STOPPED_FACTOR * self._longest_s(now_s), timing.stall_limit_s)
+    def may_sleep_s(self, timing: Timing, now_s: float, whose: str = ANY) -> float:
+        return min(STOPPED_FACTOR * self._longest_s(now_s, whose), timing.stall_limit_s)
 
-    def _longest_s(self, now_s: float) -> float:
-        slept_s, at_s = self._longest
+    def _longest_s(self, now_s: float, whose: str = ANY) -> float:
+        slept_s, at_s = self._longest.get(whose, (0.0, -inf))
         return slept_s if now_s - at_s < REMEMBERED_S else 0.0

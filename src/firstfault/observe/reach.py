@@ -28,13 +28,13 @@ replica is not admitted, and that path is probed for as long.
 
 from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Iterable, Iterator
-from itertools import filterfalse, islice
+from itertools import chain, filterfalse, islice
 from math import inf
 from zlib import crc32
 
 from firstfault.effects import Send
 from firstfault.evidence.positions import Probe
-from firstfault.observe.late_agents import LateAgents, Slack
+from firstfault.observe.late_agents import ANY, LateAgents, Slack
 from firstfault.observe.polls import WITNESSES_NEEDED, Poll
 from firstfault.observe.recorded import Recorded
 from firstfault.observe.roster import Roster
@@ -74,6 +74,8 @@ class Reach:
         self.in_doubt = False  # a host is being probed, and may turn out to be cut off
         self.gone: set[str] = set()  # among those that are away
         self.mute: set[str] = set()  # likewise
+        self._is_lone = False  # one replica's hosts are silent, and no other has been since
+        self.is_covered = False  # and a standby would take its place
 
     @property
     def wake_at(self) -> float:
@@ -152,6 +154,7 @@ class Reach:
             self.in_doubt = False
             return []
         self._unplugged = {h: out or not self._trains(h) for h, out in self._unplugged.items()}
+        self._weigh_silences()
         failed, passed = self._results()
         reached = set(passed)
         failing = ((host, by) for host in filter(self.is_heard, failed) for by in failed[host])
@@ -196,6 +199,17 @@ class Reach:
         targets = list(dict.fromkeys([*first, *unplugged, *polls, *open_ends, *unheard]))
         probed = {*open_ends, *filterfalse(self._may_be_asleep, unheard)}
         return self._ask(targets, probed, polls, now_s) + self._follow(now_s)
+
+    def _weigh_silences(self) -> None:
+        state, trains = self._state, self._trains
+        for host in filterfalse(trains, self.mute):  # the job waited, so its ranks slept too
+            self._asleep_since_s.pop(host, None)
+        silent = list(filter(trains, self._unheard))
+        absent = state.topology.closure(state.replicas_on(silent[:1]))
+        since_s = min((self._asleep_since_s.get(host, inf) for host in silent), default=inf)
+        lapsed = chain(silent, filter(trains, self._late.woken_since(since_s)))
+        self._is_lone = bool(silent) and all(state.replicas_on([h]) <= absent for h in lapsed)
+        self.is_covered = self._is_lone and len(state.replicas.holders - absent) >= state.job.seats
 
     def apart(self) -> set[str]:
         return set(self._keeping_apart())
@@ -290,7 +304,9 @@ class Reach:
     def _may_be_asleep(self, host: str) -> bool:
         """Such a host gets handshakes, but pings would only add to its agent's work."""
         asleep_s = self._now_s - self._asleep_since_s.get(host, -inf)
-        return asleep_s < self._late.may_sleep_s(self._roster.timing, self._now_s)
+        whose = host if self._is_lone else ANY
+        may_sleep_s = self._late.may_sleep_s(self._roster.timing, self._now_s, whose)
+        return asleep_s < may_sleep_s and not (self.is_covered and self._trains(host))
 
     def _dead_paths(
         self, failed: dict[str, dict[str, float]], reached: set[str], cut: dict[str, str]

@@ -9,6 +9,7 @@ A replica *sits out* as soon as one of these holds, whether or not anyone waits 
 | Gone | The kernel of one of its hosts does not answer (`reach`) |
 | Cut off | A host of its seems to be out of reach, and ranks are late for want of it |
 | Mute | The same, but its kernel answers. No stand-in has, and probes have found no other cause |
+| Covered | It is mute, a standby is ready, and all else is heard. Probes then get no more time |
 | Unformed | It has just been admitted, and its twins have long waited to form a group with it |
 | Unstarted | A host of its has no agent to start its ranks, and all the others have long waited |
 | Stopped | A rank has been still for well over what it needed, and most twins got past that point |
@@ -170,11 +171,19 @@ class SitOuts:
         reach, roster = self._reach, self._roster
         if surer := {r: each for r, each in cut_off.items() if each.host not in reach.mute}:
             return surer
-        waits = (each for trouble in troubles.values() for each in trouble.first_late("across"))
-        is_probed = any(self._heard.still_s(*each) >= self._limits.probed_s for each in waits)
+        # With a standby, a wrong guess costs the step in flight and no other.
+        probed_s = 0.0 if reach.is_covered else self._limits.probed_s
         silent_s = min(roster.silent_s(each.host, self._looked_at_s) for each in cut_off.values())
-        is_its_own = is_probed and silent_s >= self._limits.probed_s and not reach.in_doubt
-        return cut_off if is_its_own else {}
+        if silent_s < probed_s or reach.in_doubt:
+            return {}
+        # Its ranks may only be slow, so even the last of the others to arrive must be late.
+        absent = self._state.topology.closure(cut_off)
+        for replica in self._state.view.members(self._state.job):
+            if replica not in absent and not self._is_joining(replica):
+                waits = troubles[replica].first_late("across") if replica in troubles else ()
+                if all(self._heard.still_s(*each) < probed_s for each in waits):
+                    return {}
+        return cut_off
 
     def _suspended(self, troubles: dict[int, Trouble]) -> dict[int, Cause]:
         """A scheduler may suspend the whole job, and wake it, though not all in one instant."""
