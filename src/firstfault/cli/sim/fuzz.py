@@ -31,6 +31,7 @@ TABLE_WIDTH = 230
     "--mode", type=click.Choice(list(modes.MODES)), default="attribution", show_default=True,
     help="attribution: each class of fault among decoys. everything: all kinds at once. "
     "hidden: a broken host that passes its tests, with few spares. "
+    "standby: a second fault as a standby or the other replicas take over. "
     "storage: one rank waits for a file. "
     "outage: one that ends inside the time-out. harmless: ten minutes of disturbances that must "
     "change nothing. healthy: no fault. brief: 24,576 ranks.",

@@ -7,6 +7,7 @@ times. Otherwise two things must hold, each give or take one recovery for each p
   may add is one forming of a group, for a stop that ends just after the drop, and the wait for the
   weights as the replica returns (journal/when-to-drop.md). Time in which a fault holds the twin up,
   once it has reached the step, is no lead of the twin's.
+  Under a global batch, the work that the others take over is excused too.
 - It trains no fewer replica-steps, less those that a stopped replica itself misses.
 """
 
@@ -19,8 +20,9 @@ from firstfault import records
 from firstfault.sim.checker.laggards import laggards
 from firstfault.sim.checker.run import Decision, Run, Step
 from firstfault.sim.checker.stops import stopped_until_s, stops_its_hosts
-from firstfault.sim.checker.verdicts import ORDER_S, blocked_starts
+from firstfault.sim.checker.verdicts import HEALTHY_SLOWDOWN, ORDER_S, blocked_starts
 from firstfault.sim.fuzz.twin import held_up_s, twin_of
+from firstfault.sim.history import Extra
 from firstfault.sim.rank.process import CHECKPOINT_STEPS
 from firstfault.sim.rank.workload import Workload
 
@@ -89,7 +91,7 @@ def _delays(run: Run, twin: Run, earned: list[Decision]) -> Iterator[str]:
 
 def _excused_s(run: Run, earned: list[Decision], by_s: float) -> float:
     timing, costs = run.scenario.timing, Workload(run.scenario).costs
-    excused_s = 0.0
+    excused_s = _extra_work_s(run, by_s)
     for made in (each for each in earned if each.at_s <= by_s):
         if (plan := records.plan_of(made.record)) is None:
             excused_s += costs.form_s + costs.weights_s
@@ -103,6 +105,19 @@ def _excused_s(run: Run, earned: list[Decision], by_s: float) -> float:
             for pause in run.scenario.pauses:
                 excused_s += pause.for_s * math.ceil(CHECKPOINT_STEPS / pause.every_steps)
     return excused_s
+
+
+def _extra_work_s(run: Run, by_s: float) -> float:
+    """Under a global batch, the others train an absent replica's share, in a round of its own."""
+    if not run.global_batches:
+        return 0.0
+    extra = {(each.lineage, each.step) for each in run.history.of(Extra)}
+    timing, sizes, total_s = run.scenario.timing, [run.job.dp], 0.0
+    for step in (each for each in run.steps if each.at_s <= by_s):
+        sizes.append(len(step.members))
+        is_dealt = (step.lineage, step.step) in extra
+        total_s += timing.step_s * (run.job.dp / min(sizes[-2:]) - 1 + is_dealt)
+    return total_s * (HEALTHY_SLOWDOWN if timing.uneven else 1)
 
 
 def _step_s(twin: Run) -> float:

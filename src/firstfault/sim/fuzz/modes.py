@@ -8,9 +8,10 @@ from firstfault.job.spec import MAX_STALL_LIMIT_S
 from firstfault.sim.bench.job import REAL_TIMING
 from firstfault.sim.checker.holds import ALIKE_TO_HOLD, most_alike
 from firstfault.sim.checker.pool import RETURN_S
-from firstfault.sim.fuzz import kinds, pace
+from firstfault.sim.fuzz import kinds, pace, takeovers
 from firstfault.sim.fuzz.draft import BRIEF_JOB, UNCHANGED_SHARE, ScenarioDraft, small
 from firstfault.sim.fuzz.pace import Tables
+from firstfault.sim.fuzz.takeovers import PHASES
 
 OVERLAPPING = "two or three at once"
 EARLY = "before the first step"
@@ -21,7 +22,6 @@ DISTURBANCES = 7  # in each of them, so 1,008 in all
 HEALTHY_STEPS = 25  # enough for the rarest pause to come
 OUTAGE_TIMEOUT_S = 120.0  # at least, so that an outage can lie between the stall limit and it
 
-PHASES = ("compute", "allreduce", "commit")
 MOMENTS = ("injected", "first_symptom", "verdict", "plan", "resync", "recovered")
 
 
@@ -170,6 +170,21 @@ def _hidden(rng: random.Random, seed: int) -> tuple[str, ScenarioDraft]:
     return "hidden", draft
 
 
+def _standby(rng: random.Random, seed: int) -> tuple[str, ScenarioDraft]:
+    """A second fault as the others take over. Parked replicas must return once spares do."""
+    label, draft = list(takeovers.OVERLAPS)[seed % len(takeovers.OVERLAPS)], takeovers.small(rng)
+    takeovers.OVERLAPS[label](draft)
+    job, count = draft.tables["job"], len(draft.tables["fault"])
+    job["spares"] = draft.scenario.job.standby_hosts + rng.choice((0, 1, 4))
+    late_s = draft.seconds(0, 12 * draft.step_s + 3 * draft.limit_s)
+    job["spare_arrivals"] = [{"at_s": late_s, "count": 2 * count + 1}]
+    draft.tables["policy"] = {"max_full_restarts": 20}
+    draft.tables["operator_resumes"] = most_alike(draft.faults()) >= ALIKE_TO_HOLD
+    draft.tables["expect"]["final_replicas"] = draft.job.seats
+    _allow_time(draft)
+    return label, draft
+
+
 def _any_moment(draft: ScenarioDraft, fault: Tables, of: str) -> Tables:
     rng, of_hosts = draft.rng, not fault["kind"].startswith("coord_")
     earlier = next(each for each in draft.tables["fault"] if each["id"] == of)
@@ -276,6 +291,7 @@ MODES: dict[str, Callable[[random.Random, int], tuple[str, ScenarioDraft]]] = {
     "attribution": _attribution,
     "everything": _everything,
     "hidden": _hidden,
+    "standby": _standby,
     "storage": _storage,
     "outage": _outage,
     "harmless": _harmless,

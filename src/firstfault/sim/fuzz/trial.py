@@ -58,6 +58,8 @@ def score(mode: str, label: str, tables: Tables) -> TrialResult:
         found.append("liveness: the job is not training at the end")
     if mode != "brief":  # its twin would take minutes more
         found += [f"harm: {text}" for text in harm_done(run)]
+    if mode == "standby" and len(run.final_replicas) < run.job.dp:
+        found.append(f"liveness: only {len(run.final_replicas)} replicas and standbys at the end")
     found += [f"swap: {text}" for text in swaps_come_in_time(run)]
     found += [f"origin: {text}" for text in late_origins(run)]
     real = causes(run, math.inf)
@@ -176,6 +178,7 @@ _ENDINGS: dict[str, Callable[[VirtualWorld], bool]] = {
     "attribution": _settled,
     "everything": _settled,
     "hidden": _settled,
+    "standby": _settled,
     "storage": _settled,
     "brief": _judged,
 }
