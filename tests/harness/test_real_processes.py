@@ -116,6 +116,7 @@ def test_demo_tells_the_whole_story():
         "FAULT gpu_fatal on h5",
         "attributed h5",
         "restart replica 2",
+        "The standby took the empty seat",
         "rejoined",
         "equal to",
     ):

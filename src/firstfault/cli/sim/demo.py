@@ -1,4 +1,4 @@
-"""`firstfault demo`: a small job of real processes loses a GPU, and recovers."""
+"""`firstfault demo`: a small job of real processes loses a GPU, and its standby steps in."""
 
 import tempfile
 from pathlib import Path
@@ -23,7 +23,7 @@ DEMO = {
     "name": "demo",
     "seed": 1,
     "duration_s": 7.0,
-    "job": {"tp": 4, "pp": 2, "dp": 4, "spares": 2},
+    "job": {"tp": 4, "pp": 2, "dp": 4, "spares": 4, "standby": 1},
     "timing": {"resync_s": 2.0},
     "clock": {"skew_ms": 50.0, "pin": {ROOT: 25.0, "h1": -25.0, "h3": -20.0, "h7": -15.0}},
     "storm": {"events": 40_000},
@@ -96,6 +96,9 @@ def _show_recovery(result: outcome.Outcome) -> None:
     if (lost_s := result.verdicts[0].lost_s) is not None:
         lost = words.seconds(max(lost_s, 0.0))
         click.echo(f"  The other replicas lost {lost}, and never restarted.")
+    batches = result.step_batches
+    short = words.count(sum(each < max(batches) for each in batches), "step")
+    click.echo(f"  The standby took the empty seat, so {short} of {len(batches)} lacked a batch.")
     state = "equal to" if result.final.state_ok else "DIFFERENT FROM"
     replicas = words.count(result.final.replicas, "replica")
     click.echo(f"  {replicas} train at the end, in a state {state} an independent recomputation.")

@@ -32,13 +32,16 @@ class Narrator:
         self._step = (0, 0)
         self._members: tuple[int, ...] = ()
         self._slots = 0
+        self._is_short = False  # the last step, of a batch that a standby is to take over
 
     def introduce(self) -> None:
         job = self._scenario.job
+        hosts = job.places + job.standby_hosts
+        standby = f"{words.count(job.standby, 'standby replica')}, " if job.standby else ""
         click.echo(
-            f"Starting {job.ranks:,} simulated ranks on {job.places:,} hosts: "
-            f"{words.count(job.dp, 'replica')} of {words.count(job.pp, 'stage')}, with "
-            f"{words.count(job.spares, 'spare')} and "
+            f"Starting {job.all_ranks:,} simulated ranks on {hosts:,} hosts: "
+            f"{words.count(job.dp, 'replica')} of {words.count(job.pp, 'stage')}, with {standby}"
+            f"{words.count(job.spares - job.standby_hosts, 'spare')} and "
             f"{words.count(job.coordinators, 'coordinator')}."
         )
 
@@ -60,11 +63,18 @@ class Narrator:
     def _stepped(self, step: seen.Applied) -> None:
         self._zero_s = step.at_s if self._zero_s is None else self._zero_s
         self._step, before, self._members = (step.lineage, step.step), self._members, step.members
+        was_short = self._is_short
+        self._is_short = step.batches is not None and len(step.batches) < self._scenario.job.dp
+        was_short = was_short and not self._is_short
         text = f"step {step.step} by {words.replicas(step.members)}"
+        if step.batches is not None:
+            text += f", with {len(step.batches)} of {self._scenario.job.dp} batches"
         if before and (back := sorted(set(step.members) - set(before))):
             self._say(step, f"{text}: {words.replicas(back)} rejoined", "green")
-        elif before != step.members or (
-            self._every_step and step.at_s <= self._zero_s + self._scenario.duration_s
+        elif (
+            before != step.members
+            or was_short
+            or (self._every_step and step.at_s <= self._zero_s + self._scenario.duration_s)
         ):
             self._say(step, text)
 

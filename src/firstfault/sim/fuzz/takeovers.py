@@ -83,7 +83,7 @@ def _too_many_fail(draft: ScenarioDraft) -> None:
 
 def _no_quorum(draft: ScenarioDraft) -> None:
     first = _stop(draft, draft.rng.randrange(draft.job.dp), _first(draft))
-    outage = {"kind": draft.rng.choice(("coord_crash", "coord_stall"))}
+    outage: Tables = {"kind": draft.rng.choice(("coord_crash", "coord_stall"))}
     outage |= {"target": ["leader", "follower"], "for_s": draft.seconds(0.5, 2 * draft.limit_s)}
     draft.add(outage, _takeover(draft, first))
     _stop(draft, draft.rng.randrange(draft.job.dp), _takeover(draft, first))

@@ -1,0 +1,187 @@
+"""A fault changes neither what is trained nor, with a standby, how fast, past the step in flight."""
+
+from itertools import pairwise
+
+import pytest
+
+from firstfault.config.loading import ConfigError
+from firstfault.rank import seats, shares
+from firstfault.sim.checker.run import Run
+from firstfault.sim.fuzz.takeovers import OVERLAPS
+from firstfault.sim.fuzz.trial import trial
+from firstfault.sim.history import Applied
+from firstfault.sim.rank import batches, costs
+from firstfault.sim.rank.batches import Batches
+from firstfault.sim.virtual.run import run
+from tests.policy.real_timings import play
+from tests.virtual.scenes import fault, outcome_of, scene
+
+JOB = {"tp": 1, "pp": 2, "dp": 4, "spares": 4}
+DEATH = fault("gpu_fatal", "h3", at_s=23.0)
+RAISE = {"kind": "common_cause", "mode": "raise"}
+
+
+def lengths_s(outcome):
+    return [round(later - earlier, 1) for earlier, later in pairwise(outcome.steps_at_s)]
+
+
+def states(scenario):
+    return {each.step: sorted(set(each.states)) for each in run(scenario).of(Applied)}
+
+
+@pytest.mark.parametrize("kind", ["gpu_fatal", "host_crash", "gpu_hang"])
+def test_with_a_shadow_only_the_step_in_flight_lacks_a_batch(kind):
+    job = JOB | {"standby": 1}
+    outcome = play(fault(kind, "h1", at_s=23.0), job=job, duration_s=140).outcome
+    assert outcome.step_batches == [4, 4, 4, 3] + [4] * (len(outcome.step_batches) - 4)
+    assert set(outcome.step_members) == {4} and outcome.cost.replica_steps_dropped == 0
+    assert max(lengths_s(outcome)) <= 10.2 and outcome.final.replicas == 4
+    assert outcome.restarts == {0: 1}
+
+
+def test_a_shadow_covers_for_the_replica_whose_batch_it_was_repeating():
+    outcome = play(DEATH, job=JOB | {"dp": 1, "pp": 4, "standby": 1, "spares": 5}, duration_s=80)
+    assert set(outcome.outcome.step_batches) == {1} and outcome.plans == [("partial", 0)]
+
+
+def test_without_a_standby_a_global_batch_makes_each_step_longer_while_a_replica_is_away():
+    outcome = play(DEATH, job=JOB | {"microbatches": 3}, duration_s=90).outcome
+    # A round of m takes (m + 1) / 4 of the passes. The three lost ones are one more each.
+    assert lengths_s(outcome)[1:5] == [10.0, 14.9, 12.4, 12.4]
+    assert set(outcome.step_batches) == {12} and lengths_s(outcome)[-1] == 10.0
+
+
+def test_with_one_only_the_step_in_flight_is_longer():
+    job = JOB | {"microbatches": 3, "standby": 1}
+    outcome = play(DEATH, job=job, duration_s=90).outcome
+    assert [each for each in lengths_s(outcome) if each > 10.2] == [14.9]
+    assert set(outcome.step_batches) == {12} and set(outcome.step_members) == {4}
+
+
+@pytest.mark.parametrize(
+    "job", [{}, {"standby": 1}, {"standby": 1, "microbatches": 1}, {"dp": 9, "pp": 1}], ids=str
+)
+def test_faults_and_a_full_restart_leave_the_states_of_a_run_with_none(job):
+    job = JOB | {"microbatches": 3, "spares": 6} | job
+    faults = (
+        fault("gpu_fatal", "h3"),
+        fault("host_freeze", "h0", at_s=4.0, for_s=1.5),
+        RAISE | {"at_s": 9.0},
+    )
+    hit = scene(*faults, job=job, duration_s=22)
+    calm, broken = states(scene(job=job, duration_s=24)), states(hit)
+    assert len(broken) > 25 and all(set(broken[s]) <= set(calm[s]) for s in broken)
+    assert [plan.scope for plan in outcome_of(hit).plans] == ["partial", "full"]
+
+
+def test_with_no_standby_left_all_is_as_without_one_until_spares_come():
+    job = JOB | {"spares": 2, "standby": 1, "spare_arrivals": [{"at_s": 6.0, "count": 2}]}
+    faults = fault("gpu_fatal", "h1"), fault("gpu_fatal", "h3", at_s=3.0)
+    scenario = scene(*faults, job=job, duration_s=12)
+    outcome, played = outcome_of(scenario), Run(scenario, run(scenario))
+    rows = zip(outcome.steps_at_s, outcome.step_members, outcome.step_batches, strict=True)
+    assert {row[1:] for row in rows if 4 < row[0] < 6} == {(3, 3)}
+    assert outcome.violations == [] and played.final_replicas == [0, 1, 2, 3, 4]
+
+
+def test_standbys_count_toward_min_replicas():
+    played = play(DEATH, job=JOB | {"standby": 1, "min_replicas": 4}, duration_s=40)
+    assert played.plans == [("partial", 1)]
+
+
+def test_the_coordinators_count_on_any_replica_that_may_be_the_lowest_with_a_seat():
+    """That one writes the checkpoints, which a full restart must not pass over."""
+    scenario = scene(job=JOB | {"pp": 1, "standby": 2}, duration_s=2)
+    assert sorted(Run(scenario, run(scenario)).state.writers) == ["h0", "h1", "h2"]
+
+
+@pytest.mark.parametrize("layout", ["replica_major", "stage_major"])
+def test_hosts_keep_their_replicas_and_the_standby_has_the_first_spares(layout):
+    death = fault("gpu_fatal", "h6"), fault("gpu_fatal", "holder:spare1", at_s=5.0)
+    outcome = outcome_of(scene(*death, job=JOB | {"layout": layout, "standby": 1, "spares": 6}))
+    assert [plan.replicas for plan in outcome.plans] == [[3 if "replica" in layout else 2], [4]]
+    assert outcome.violations == []
+
+
+@pytest.mark.parametrize(
+    ("job", "words"),
+    [({"standby": 3}, "takes 6 of the spares"), ({"microbatches": 0}, "job.microbatches")],
+)
+def test_what_cannot_be_is_refused(job, words):
+    with pytest.raises(ConfigError, match=words):
+        scene(job=JOB | job)
+
+
+@pytest.mark.parametrize("seed", range(2 * len(OVERLAPS)))
+def test_a_fixed_batch_of_overlaps_keeps_every_promise(seed):
+    assert trial("standby", seed).violations == []
+
+
+# Planted bugs.
+
+
+def found(**job):
+    scenario = scene(fault("gpu_fatal", "h1"), job=JOB | job, duration_s=4)
+    return {violation.partition(":")[0] for violation in outcome_of(scenario).violations}
+
+
+@pytest.mark.parametrize("more", [(), (1,)], ids=["a lost share is dropped", "a batch comes twice"])
+def test_the_checker_sees_a_batch_that_is_not_trained_once(monkeypatch, more):
+    deal = shares.deal
+
+    def wrong(held, total):
+        dealt = deal(held, total)
+        if dealt == held or not more:
+            return dict(held)
+        monkeypatch.setattr(Batches, "is_due", lambda *_: False)
+        return dealt | {3: dealt[3] + more}
+
+    monkeypatch.setattr(shares, "deal", wrong)
+    try:
+        assert "state" in found(microbatches=3)
+    finally:
+        shares.opening.cache_clear()
+
+
+def test_and_a_standby_that_never_takes_a_seat(monkeypatch):
+    monkeypatch.setattr(batches, "_seated_after", lambda job, *_: seats.first(job))
+    assert found(standby=1) == {"batches"}
+
+
+def test_and_a_lost_share_that_is_dealt_anew_in_every_step(monkeypatch):
+    monkeypatch.setattr(Batches, "is_due", lambda *_: True)
+    monkeypatch.setattr(Batches, "decided", lambda *_: None)
+    assert found(standby=1, microbatches=3) == {"batches"}
+
+
+# Goodput.
+
+
+def test_a_calm_job_pays_for_its_checks_looks_and_checkpoints():
+    cost = play(job=JOB, duration_s=50).outcome.cost
+    parts = cost.step_parts_s
+    assert parts["checks"] == pytest.approx(costs.CHECKS_S) and 0 < parts["vote"] < 0.01
+    assert parts["plain"] == pytest.approx(10 - costs.CHECKS_S, abs=0.01)
+    assert cost.goodput == pytest.approx(parts["plain"] / sum(parts.values()), abs=1e-4)
+    assert 0 < 1 - cost.goodput - cost.overhead < 0.001 < parts["looks"]  # that part is the saves
+
+
+def test_an_unchanged_script_pays_nothing():
+    cost = outcome_of(scene(job=JOB | {"elastic": False})).cost
+    assert (cost.goodput, cost.overhead) == (pytest.approx(1, abs=1e-3), 0)
+
+
+@pytest.mark.parametrize("job", [{}, {"standby": 1}, {"microbatches": 3}], ids=str)
+def test_goodput_falls_by_the_batches_and_the_time_that_a_fault_costs(job):
+    calm, hit = (play(*f, job=JOB | job, duration_s=100).outcome for f in ((), (DEATH,)))
+    whole, steps = calm.step_batches[0], len(hit.steps_at_s) - 1
+    witness = not job
+    kept = (sum(hit.step_batches[1:]) - witness) / (whole * steps)
+    in_time = steps * calm.cost.normal_step_s / hit.steps_at_s[-1]
+    assert kept * in_time < 0.98
+    assert hit.cost.goodput == pytest.approx(calm.cost.goodput * kept * in_time, abs=0.005)
+
+
+def test_steps_that_a_rollback_discards_do_not_count():
+    outcome = outcome_of(scene(RAISE | {"at_s": 4.0}, job=JOB))
+    assert len(outcome.steps_at_s) * 0.5 > 7.5 and outcome.cost.goodput < 0.5
