@@ -117,6 +117,16 @@ def test_a_fixed_batch_of_overlaps_keeps_every_promise(seed):
     assert trial("standby", seed).violations == []
 
 
+@pytest.mark.parametrize("host", ["h2", "spare0"], ids=["seated", "the shadow"])
+@pytest.mark.parametrize("job", [{}, {"microbatches": 1}], ids=str)
+def test_a_shadow_shows_a_quiet_error_long_before_a_patrol_would(host, job):
+    wrong = fault("wrong_numbers", host, size="quiet")
+    outcome = outcome_of(scene(wrong, job=JOB | job | {"pp": 1, "standby": 1}, duration_s=25))
+    assert [each.hosts for each in outcome.verdicts] == [[host]] and outcome.violations == []
+    assert outcome.cost.wrong_steps <= (4 if host == "h2" else 0)
+    assert outcome.cost.step_parts_s["patrols"] == 0
+
+
 # Planted bugs.
 
 
@@ -157,13 +167,13 @@ def test_and_a_lost_share_that_is_dealt_anew_in_every_step(monkeypatch):
 # Goodput.
 
 
-def test_a_calm_job_pays_for_its_checks_looks_and_checkpoints():
+def test_a_calm_job_pays_for_its_checks_patrols_and_checkpoints():
     cost = play(job=JOB, duration_s=50).outcome.cost
     parts = cost.step_parts_s
     assert parts["checks"] == pytest.approx(costs.CHECKS_S) and 0 < parts["vote"] < 0.01
     assert parts["plain"] == pytest.approx(10 - costs.CHECKS_S, abs=0.01)
     assert cost.goodput == pytest.approx(parts["plain"] / sum(parts.values()), abs=1e-4)
-    assert 0 < 1 - cost.goodput - cost.overhead < 0.001 < parts["looks"]  # that part is the saves
+    assert 0 < 1 - cost.goodput - cost.overhead < 0.001 < parts["patrols"]  # that part is the saves
 
 
 def test_an_unchanged_script_pays_nothing():

@@ -13,7 +13,7 @@ from firstfault.sim.checker.numbers import final_steps
 from firstfault.sim.checker.run import Run, Step
 from firstfault.sim.lost_time import Lag, schedule, undisturbed_twin
 from firstfault.sim.rank.batches import Batches
-from firstfault.sim.rank.costs import LOOK_PASSES, SAVE_STEPS
+from firstfault.sim.rank.costs import HELD_PASSES, PATROL_PASSES, SAVE_STEPS
 from firstfault.sim.rank.workload import Workload
 from firstfault.sim.scenario import Scenario
 
@@ -27,7 +27,7 @@ class StepTime(NamedTuple):
     checks_s: float = 0.0
     vote_s: float = 0.0
     unexplained_s: float = 0.0  # more than in the twin: a larger tree, or the simulator's lateness
-    looks_s: float = 0.0  # repeated batches
+    patrols_s: float = 0.0
     saves_s: float = 0.0
 
     @property
@@ -39,7 +39,7 @@ class StepTime(NamedTuple):
 class Goodput:
     def __init__(self, run: Run, lag: Lag) -> None:
         self._run, self._lag, self._workload = run, lag, Workload(run.scenario)
-        self._look_s = 0.0
+        self._pass_s = 0.0  # of a patrol
         self.step = StepTime(lag.normal_step_s or run.scenario.timing.step_s)
         if run.job.elastic and run.steps:
             self.step = self._elastic_step()
@@ -50,7 +50,7 @@ class Goodput:
         if len(kept) < 2:
             return None
         paid = (kept[-1].step - 1) // PATROL_STEPS * self._workload.checks_numbers
-        lost_s = (self._lag.total_s() or 0.0) - paid * self._look_s
+        lost_s = (self._lag.total_s() or 0.0) - paid * HELD_PASSES * self._pass_s
         whole = run.job.seats * (run.scenario.job.microbatches or 1)
         batches = sum(map(run.batches_in, kept[1:])) - self._witnesses(kept)
         return batches / whole * step.plain_s / ((kept[-1].step - 1) * sum(step) + lost_s)
@@ -64,13 +64,11 @@ class Goodput:
         is_even = not (scenario.timing.uneven or scenario.timing.trace)
         vote_s = _vote_s(twin)
         unexplained_s = max(lag.overhead_s + shorter_s, -vote_s) if is_even else 0.0
-        if self._run.job.dp > 1:
-            self._look_s = LOOK_PASSES * passes_s * _longest_share(scenario)
-            self._look_s += costs.checks_s + 2 * costs.sum_s  # to lend the batches, and sum again
-        looks = 1 / SAVE_STEPS + (not self._shadows_patrol()) / PATROL_STEPS
+        if self._run.job.dp > 1 and not self._shadows_patrol():
+            self._pass_s = passes_s * _longest_share(scenario)
         return StepTime(
             lag.normal_step_s - costs.checks_s - vote_s - unexplained_s, costs.checks_s, vote_s,
-            unexplained_s, self._look_s * looks, costs.save_s / SAVE_STEPS,
+            unexplained_s, PATROL_PASSES * self._pass_s / PATROL_STEPS, costs.save_s / SAVE_STEPS,
         )  # fmt: skip
 
     def _shadows_patrol(self) -> bool:

@@ -103,6 +103,13 @@ class Extra(_Observation, frozen=True):
     step: int  # as in `Applied`
 
 
+class Spoiled(_Observation, frozen=True):
+    """A step counted a gradient that a fault had made wrong, however slightly."""
+
+    lineage: int
+    step: int  # as in `Applied`
+
+
 class Repeated(_Observation, frozen=True):
     """A process began the passes of a step that it had begun before."""
 
@@ -227,7 +234,7 @@ class Finished(_Observation, frozen=True):
 Observation = (
     Fired | Lifted | Noticed | Started | Exited | Applied | Offered | Spooled | Acked | ReadBack
     | Chosen | Accepted | Coordinator | StaleAct | Disturbed | Starved | Reported | Stages | Trouble
-    | Repeated | Finished | Stopped | Mismatched | Struck | Extra
+    | Repeated | Finished | Stopped | Mismatched | Struck | Extra | Spoiled
 )  # fmt: skip
 
 _O = TypeVar("_O", bound=_Observation)

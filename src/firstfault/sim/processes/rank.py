@@ -172,6 +172,9 @@ class RankShell:
             case effects.Extra():
                 extra = seen.Extra(time.monotonic(), effect.replica, effect.lineage, effect.step)
                 self._around.recorder.add(extra)
+            case effects.Spoiled():
+                spoiled = seen.Spoiled(time.monotonic(), effect.lineage, effect.step)
+                self._around.recorder.add(spoiled)
             case effects.Applied():
                 self._applied(effect)
             case effects.Log():

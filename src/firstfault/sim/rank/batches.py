@@ -41,6 +41,7 @@ class Batches:
         self.course = Course(_everyone(job.dp), seated)
         self.share: Share = (replica,)  # what its gradient is of
         self._step, self._is_shadow = 0, False
+        self.principal = -1  # of a shadow with no seat, for as long as their shares are the same
         self._dealt: Share | None = None  # to take its place, once the driver says so
         self._keeps = False  # its gradient counted when that was dealt
         self._first = -1, -1  # the latest group, and its first step
@@ -66,6 +67,7 @@ class Batches:
             of = of if of in opening else members[0]
             self.share = opening[of]
         self._step, self._is_shadow, self._dealt = step, of != self._replica, None
+        self.principal = of if seated and self._is_shadow else -1
 
     def load_of(self, share: Share) -> float:
         """How long a round of it takes, beside a step with no standby and nobody away."""
@@ -85,6 +87,9 @@ class Batches:
             return bool(self.share)
         seated = self.course.seated
         return bool(seated) and self._replica in _counted(self._job, seated, present, self._step)
+
+    def shadows(self, present: tuple[int, ...]) -> bool:
+        return self._is_shadow and bool(self.course.seated) and not self.counts(present)
 
     def decided(self, members: tuple[int, ...], joined: tuple[int, ...]) -> Share | None:
         """Returns whose batches the step has trained, where its members do not say."""
@@ -117,6 +122,7 @@ class Batches:
         changes = _SHARES.decode(deal)
         self._dealt = changes.get(self._replica)
         self._keeps = bool(self._dealt) and self.counts(present)
+        self.principal = -1 if self.principal in changes else self.principal
         return list(changes)
 
     def take_dealt(self) -> tuple[Share, bool] | None:

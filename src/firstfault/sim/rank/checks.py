@@ -20,7 +20,8 @@ from firstfault.rank.numbers.comparing import ROUGH_NOISE
 from firstfault.rank.numbers.losses import Losses
 from firstfault.rank.numbers.measures import SUMS, Measure, to_bytes
 from firstfault.rank.numbers.review import Review
-from firstfault.rank.numbers.summary import Memory, Summary
+from firstfault.rank.numbers.summary import Memory, Shadowing, Summary
+from firstfault.sim.rank.batches import Batches
 
 Size = Literal["nan", "spike", "quiet"]
 FACTORS: dict[Size, float] = {"nan": nan, "spike": 1000.0, "quiet": 1.05}
@@ -35,12 +36,14 @@ class Error(NamedTuple):
 class _Result(Struct, frozen=True, array_like=True):
     value: int
     measure: bytes
+    is_wrong: bool = False  # for the checker alone
 
 
 class _Said(Struct, frozen=True, array_like=True):
     summary: Summary
     kept: dict[int, _Result]
     weights: int
+    spoils: bool  # for the checker alone: its gradient counts, and is wrong
 
 
 class Checks:
@@ -48,11 +51,13 @@ class Checks:
         self._dp, self._replica = topology.job.dp, topology.replica(sender.rank)
         self.losses = Losses(topology, sender)
         self._memory = Memory(is_calibrated=True, is_trusted=True)
+        self._shadowing = self._memory.shadowing  # if the latest sum is decided
         self._step = 0
         self._results: list[tuple[int, bytes]] = []
         self._kept: dict[int, _Result] = {}
         self._own, self._is_mended = _Result(0, b""), False
         self._own_error: Size | None = None
+        self.is_spoiled = False  # the latest sum
         # Seams for faults.
         self.error: Error | None = None
         self.bad_batches: dict[int, Size] = {}  # by step. Each is one replica's
@@ -60,6 +65,16 @@ class Checks:
     def begin(self) -> None:
         """On other weights than before."""
         self._results, self._kept = [], {}
+
+    def decided(self) -> None:
+        self._memory = replace(self._memory, shadowing=self._shadowing)
+
+    def dump(self) -> bytes:
+        return msgspec.msgpack.encode(self._memory.shadowing)
+
+    def load(self, data: bytes) -> None:
+        self._shadowing = msgspec.msgpack.decode(data, type=Shadowing)
+        self.decided()
 
     def forget(self, replicas: Container[int]) -> None:
         """Their shares may have changed. Its own latest result stands."""
@@ -80,7 +95,7 @@ class Checks:
         sketch = np.random.default_rng(right).normal(size=(1, SUMS))
         sketch *= factor * (FACTORS[error] if error else 1.0)
         measure = Measure(np.linalg.norm(sketch, axis=1), np.abs(sketch).max(axis=1), sketch)
-        result = _Result(right + (error in ("nan", "spike")), measure.encode())
+        result = _Result(right + (error in ("nan", "spike")), measure.encode(), bool(error))
         self._results.append((of, result.measure))
         if of == self._replica:
             self._own, self._own_error, self._is_mended = result, error, False
@@ -98,19 +113,26 @@ class Checks:
     def updated(self, weights: int) -> int:
         return weights + bool(self._strike("weights"))
 
-    def say(self, doubt: Doubt, weights: int, is_idle: bool) -> dict[int, bytes]:
-        own = Measure.decode(self._own.measure)
+    def say(
+        self, doubt: Doubt, weights: int, batches: Batches, present: tuple[int, ...]
+    ) -> dict[int, bytes]:
+        own, is_shadow = Measure.decode(self._own.measure), batches.shadows(present)
+        counts = batches.counts(present) and self._replica not in doubt.left_out
+        shown = tuple(self._results) if doubt.repeats or batches.course.seated else ()
         summary = Summary(
-            to_bytes(own.norms), to_bytes(own.peaks), ROUGH_NOISE,
-            tuple(self._results) if doubt.repeats else (), tuple(self._kept),
+            to_bytes(own.norms), to_bytes(own.peaks), ROUGH_NOISE, shown, tuple(self._kept),
             is_mended=self._is_mended, standing=self.losses.standing(self._step),
-            slips=self.losses.slips(self._step), is_idle=is_idle,
+            slips=self.losses.slips(self._step),
+            is_idle=not (is_shadow or batches.counts(present)), is_shadow=is_shadow,
+            principal=batches.principal if is_shadow else -1,
         )  # fmt: skip
-        return {self._replica: msgspec.msgpack.encode(_Said(summary, self._kept, weights))}
+        said = _Said(summary, self._kept, weights, counts and self._own.is_wrong)
+        return {self._replica: msgspec.msgpack.encode(said)}
 
     def review(self, step: int, told: dict[int, bytes], known: Doubt) -> tuple[Doubt, int]:
         """Returns what it doubts, and the gradient to offer from now on."""
         said = {r: msgspec.msgpack.decode(told[r], type=_Said) for r in sorted(told)}
+        self.is_spoiled = any(each.spoils for each in said.values())
         if len(set((weights := {r: each.weights for r, each in said.items()}).values())) > 1:
             self.losses.note_weights(weights, step, self._memory)
             return replace(known, sums=known.sums + 1), self._own.value
@@ -121,6 +143,7 @@ class Checks:
             self._own, self._is_mended = said[twin].kept[self._replica], True
         if review.doubt == known:  # it keeps nothing else, since no joiner would be sent it
             self._memory = replace(self._memory, clean_step=review.memory.clean_step)
+            self._shadowing = review.memory.shadowing
         return review.doubt, self._own.value
 
     def _strike(self, where: str) -> Size | None:

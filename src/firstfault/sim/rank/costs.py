@@ -23,9 +23,9 @@ CHECKS_S = 0.268 * 6 / 5.25
 SAVE_S = 44 / 50 + 2 * 44 / 3000
 
 SAVE_STEPS = 100  # the default of `firstfault.torch.join`
-# A step that is held for a look has a twin's batch, and then the replica's own again. That is the
-# driver's rule. One is held at each patrol, and one after each checkpoint.
-LOOK_PASSES = 2
+# Counted from the code: a patrol begins its step with one more pass, unless shadows have done its
+# work. A simulated rank that checks its numbers holds the step instead, which takes two.
+PATROL_PASSES, HELD_PASSES = 1, 2
 
 
 class Costs(NamedTuple):

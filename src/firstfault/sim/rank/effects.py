@@ -44,6 +44,13 @@ class Extra(Struct, frozen=True, gc=False):
     step: int  # as in `Applied`
 
 
+class Spoiled(Struct, frozen=True, gc=False):
+    """The sum that the rank is about to apply holds a gradient that a fault made wrong."""
+
+    lineage: int
+    step: int  # as in `Applied`
+
+
 class Computing(Struct, frozen=True, gc=False):
     """The rank begins the passes of a step. A new process's warm-up is not told."""
 
@@ -87,5 +94,5 @@ class Exit(Struct, frozen=True, gc=False):
 
 Effect = (
     Post | Log | Computing | Applied | Loaded | ResyncBegan | Refused | Reached | Exit
-    | Extra | Save | Load | Learn
+    | Extra | Spoiled | Save | Load | Learn
 )  # fmt: skip

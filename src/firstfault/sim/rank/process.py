@@ -99,6 +99,16 @@ class Process:
     def dump(self) -> bytes:
         return b"%d" % self.weights
 
+    def dump_rest(self) -> dict[int, bytes]:
+        """What a joiner needs beside the weights, in a job that deals or seats."""
+        parts = (self.batches, self.checks) if self.checks else (self.batches,)
+        return {number: part.dump() for number, part in enumerate(parts)}
+
+    def load_rest(self, rest: dict[int, bytes]) -> None:
+        self.batches.load(rest[0])
+        if self.checks:
+            self.checks.load(rest[1])
+
     def refused(self, message: Message, reason: str) -> None:
         act = "serve_state" if isinstance(message, Word) else "join"
         if isinstance(message, Part | Chunk):

@@ -16,7 +16,15 @@ from firstfault.rank.driver.group import donors_of
 from firstfault.rank.routes import address, members_of
 from firstfault.rank.shares import Share
 from firstfault.sim.rank.device import Device, Planned
-from firstfault.sim.rank.effects import Applied, Computing, Extra, Reached, ResyncBegan, StepPhase
+from firstfault.sim.rank.effects import (
+    Applied,
+    Computing,
+    Extra,
+    Reached,
+    ResyncBegan,
+    Spoiled,
+    StepPhase,
+)
 from firstfault.sim.rank.model import MICROBATCHES, initial_state, mix, reduced, sample, weighted
 from firstfault.sim.rank.operations import StepOperations, plan_step
 from firstfault.sim.rank.process import CHECKPOINT_STEPS, Process, Work
@@ -76,8 +84,7 @@ class Trainer:
         while isinstance(answer, _OFFERS_AGAIN):
             if isinstance(answer, effects.Decided):
                 members = tuple([r for r in answer.members if r not in process.left_out])
-                batches = process.batches.decided(members, answer.joined)
-                driver.seat(process.batches.course.seated)
+                batches = self._decided(answer, members)
                 yield from self._apply(answer.step, answer.view, members, batches)
                 process.asked += driver.applied()
                 if answer.stop:
@@ -96,6 +103,16 @@ class Trainer:
             yield from self._raise("RuntimeError: this rank left the loop, but others train on")
         process.become("finished")
         process.exit(0)
+
+    def _decided(self, answer: effects.Decided, members: tuple[int, ...]) -> Share | None:
+        process = self._process
+        batches = process.batches.decided(members, answer.joined)
+        self._driver.seat(process.batches.course.seated)
+        if process.checks:
+            process.checks.decided()
+            if process.checks.is_spoiled:
+                process.effects.append(Spoiled(self._driver.view.lineage, answer.step))
+        return batches
 
     def _repeat(self, order: effects.Redo) -> Work[None]:
         self._due_s = self._process.now.mono_s

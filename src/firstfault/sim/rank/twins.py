@@ -116,7 +116,7 @@ class Twins:
             process.exit(1)
             return
         if process.checks:
-            own = process.checks.say(asked.doubt, process.weights, is_idle=not counts)
+            own = process.checks.say(asked.doubt, process.weights, process.batches, present)
             self._said.setdefault(key, {}).update(own)
         self._send(asked.group, route.first, key, total)
         total += yield from self._receive(asked.group, key, route.gather)
@@ -180,7 +180,7 @@ class Twins:
         self._process.asked += self._driver.reduced(asked.group)
 
     def _serve(self, asked: effects.Serve) -> _Job:
-        """The weights go first. The toy model has no other state, so the rest is only time."""
+        """The weights go first. The toy model has no optimizer, so the rest is only time."""
         process, costs = self._process, self._costs
         to = address(process.topology, self.view, asked.to)
         channel = pair_channel("copy", process.sender.rank, asked.to)
@@ -190,9 +190,8 @@ class Twins:
             yield from self._spend(takes_s)
             while process.device_dead:
                 yield inf
-            sends_course = not (seq or asked.share or process.batches.is_plain)
-            course = {_FOR_ALL: process.batches.dump()} if sends_course else None
-            self._send(asked.group, (to,), (channel, seq), value, course)
+            rest = None if seq or asked.share or process.batches.is_plain else process.dump_rest()
+            self._send(asked.group, (to,), (channel, seq), value, rest)
         process.asked += self._driver.served(asked.group, asked.to)
 
     def _fetch(self, asked: effects.Fetch) -> _Job:
@@ -200,8 +199,8 @@ class Twins:
         yield from self._spend(self._costs.weights_s)
         weights = yield from self._from_donors(asked, 0)
         first = pair_channel("copy", asked.donors[0], process.sender.rank), 0
-        if course := self._said.pop(first, None):
-            process.batches.load(course[_FOR_ALL])
+        if rest := self._said.pop(first, None):
+            process.load_rest(rest)
         process.load(asked.step, weights)
         process.copied_step = asked.step
         process.asked += self._driver.loaded(asked.group)

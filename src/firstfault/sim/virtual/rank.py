@@ -125,6 +125,8 @@ class RankProcess(Process):
                 self._computing = effect.step
             case effects.Extra():
                 world.observer.add(seen.Extra, effect.replica, effect.lineage, effect.step)
+            case effects.Spoiled():
+                world.observer.add(seen.Spoiled, effect.lineage, effect.step)
             case effects.Applied():
                 world.observer.applied(effect)
                 if effect.view != self._applied_view:
