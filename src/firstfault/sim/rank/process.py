@@ -101,8 +101,7 @@ class Process:
 
     def dump_rest(self) -> dict[int, bytes]:
         """What a joiner needs beside the weights, in a job that deals or seats."""
-        parts = (self.batches, self.checks) if self.checks else (self.batches,)
-        return {number: part.dump() for number, part in enumerate(parts)}
+        return {0: self.batches.dump(), 1: self.checks.dump() if self.checks else b""}
 
     def load_rest(self, rest: dict[int, bytes]) -> None:
         self.batches.load(rest[0])
