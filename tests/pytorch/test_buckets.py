@@ -44,7 +44,7 @@ class Twin:
         for weight in () if self.place.counts else self.weights:
             weight.grad = None
         offer = Offer(self.weights, [], Change(), b"", {}, self.place, checksums=hashed)
-        self.averager.average(self.twins, offer, int).put_back()
+        self.averager.average(self.twins, offer, int).put_back(is_last_use=True)
 
 
 class Job(list):
@@ -176,6 +176,34 @@ def test_a_twin_that_was_to_add_nothing_may_count_after_all(job):
         twin.averager.expect(twin.weights, adds_nothing=twin is job[1])
         twin.backward()
     job.reduce_and_check()
+
+
+KNOWN_ELSEWHERE = {
+    "a view": lambda gradient: gradient[1:],
+    "an array": lambda gradient: gradient.numpy(),
+    "shared memory": lambda gradient: gradient.share_memory_(),
+    "an earlier step": lambda gradient: setattr(gradient, "firstfault_version", 0),
+}
+
+
+@pytest.mark.parametrize("job", ["host", "fused"], indirect=True)
+@pytest.mark.parametrize("by", [None, *KNOWN_ELSEWHERE])
+def test_a_gradient_takes_its_means_memory_unless_its_own_is_known(job, monkeypatch, by):
+    monkeypatch.setattr(buckets, "ALONE_BYTES", 1)
+    kept = []
+    for _ in range(4):
+        for twin in job:
+            twin.begin()
+            twin.backward()
+        gradient = job[0].weights[2].grad
+        _alias = KNOWN_ELSEWHERE[by](gradient) if by else None
+        address = gradient.data_ptr()
+        job.reduce_and_check()
+        assert job[0].weights[2].grad is gradient
+        assert (gradient.data_ptr() == address) == bool(by)
+        kept.append((gradient, gradient.clone()))
+    assert all(gradient.equal(then) for gradient, then in kept)
+    assert by or gradient.untyped_storage().resizable()
 
 
 def test_a_gradient_that_is_divided_through_its_data_is_summed_again(job):

@@ -191,7 +191,7 @@ class Reports:
             point.withheld.show(average, leave_out)
         else:
             leave_out()
-            average.put_back()
+            average.put_back(is_last_use=True)
         self._guards.close_passes(counts=True)
         self._state.settle()
         step.reduced = True

@@ -263,7 +263,7 @@ class Gradients:
         for parameter in ours:
             old, parameter.grad = parameter.grad, None
             is_plain = type(old) is torch.Tensor and not old.is_sparse
-            if is_plain and (_has_an_alias(old) or any(old.data_ptr() in s for s in captured)):
+            if is_plain and (has_an_alias(old) or any(old.data_ptr() in s for s in captured)):
                 self._shelved[parameter] = old.detach().zero_()
 
     def _is_the_scripts(self, parameter: torch.Tensor) -> bool:
@@ -301,7 +301,7 @@ def _storage(tensor: torch.Tensor) -> int:
     return int(tensor.untyped_storage().data_ptr())
 
 
-def _has_an_alias(tensor: torch.Tensor) -> bool:
+def has_an_alias(tensor: torch.Tensor) -> bool:
     def users(each: torch.Tensor) -> int:
         return int(torch._C._storage_Use_Count(each.untyped_storage()._cdata))
 

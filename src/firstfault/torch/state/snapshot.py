@@ -143,7 +143,10 @@ def readable(piece: torch.Tensor) -> memoryview:
     In host memory it calls no operator. Each hands over the interpreter's lock, and threads that
     do so for every piece run no faster than one.
     """
-    on_host = piece if piece.is_cpu else _pinned_like(piece).copy_(piece)
+    return memory_of(piece if piece.is_cpu else _pinned_like(piece).copy_(piece))
+
+
+def memory_of(on_host: torch.Tensor) -> memoryview:
     memory = (ctypes.c_ubyte * on_host.nbytes).from_address(on_host.data_ptr())
     vars(memory)["owner"] = on_host
     return memoryview(memory).cast("B")

@@ -14,6 +14,7 @@ from math import inf
 import msgspec
 import torch
 
+from firstfault.torch.state import snapshot
 from firstfault.torch.transport import links, summing
 from firstfault.torch.transport.backends import Exchange, Merge, Wait
 from firstfault.torch.transport.copying import Sockets
@@ -161,8 +162,9 @@ class Trees:
 
 
 def _memory(tensor: torch.Tensor) -> memoryview:
-    """Never of a script's own tensor, which could not be resized afterwards."""
-    return memoryview(tensor.view(-1).view(torch.uint8).numpy())
+    if tensor.device.type != "cpu" or not tensor.is_contiguous():
+        raise ValueError("the trees carry only contiguous tensors in host memory")
+    return snapshot.memory_of(tensor)
 
 
 def _send(link: Link, letters: _Letters) -> None:
