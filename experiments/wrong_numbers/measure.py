@@ -5,9 +5,11 @@
 
 It trains on the source of Python's standard library, with the replicas taking turns in one process.
 An odd batch is one token repeated, random tokens, or has only a few tokens that count.
+With FUSED=1 it measures by the fused kernel, and not by plain operators.
 """
 
 import math
+import os
 import sys
 import sysconfig
 from pathlib import Path
@@ -18,6 +20,7 @@ from torch import nn
 
 from firstfault.rank.numbers import screen
 from firstfault.rank.numbers.measures import distances
+from firstfault.torch.checks.self_test import prove_kernels
 from firstfault.torch.checks.sketches import measure
 
 ROWS, LENGTH = 4, 32
@@ -128,6 +131,8 @@ def report(norms, peaks, spikes, quiet):
 
 def main(name, replicas, steps, seed, odd_share="0"):
     torch.set_num_threads(1)
+    if os.environ.get("FUSED") and (why := prove_kernels(torch.device("cpu"), torch.float32)):
+        sys.exit(why)
     norms, peaks, spikes, quiet = [], [], [], []
     for measures, spike, small in train(
         name, int(replicas), int(steps), int(seed), float(odd_share)
