@@ -68,7 +68,7 @@ def steps(weights):
         mean = timed("compare hashes, report", 0, lambda: averager.average(twins, offer, int))
         parts = [sums.part_of(measure, weights)] * 2
         timed("sketch the mean", 1, lambda: sums.adds_up(parts, mean))
-        timed("copy the mean back", 2, mean.put_back)
+        timed("put the mean back", 2 * (device.type != "cpu"), lambda: mean.put_back(True))
         return dict(found)
 
     while True:
