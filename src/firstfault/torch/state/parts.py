@@ -155,7 +155,7 @@ def read_by(function: FunctionType) -> dict[str, Callable[[], object]]:
     """The variables that a function reads from outside itself, each with a way to its value."""
     code, names = function.__code__, function.__globals__
     found: dict[str, Callable[[], object]] = {
-        name: partial(names.get, name) for name in _globals_in(code)
+        name: partial(names.get, name) for name in globals_in(code)
     }
     for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
         found[name] = partial(lambda each: next(iter(gc.get_referents(each)), None), cell)
@@ -163,10 +163,8 @@ def read_by(function: FunctionType) -> dict[str, Callable[[], object]]:
 
 
 @cache
-def _globals_in(code: CodeType) -> list[str]:
-    inner = (
-        name for each in code.co_consts if type(each) is CodeType for name in _globals_in(each)
-    )
+def globals_in(code: CodeType) -> list[str]:
+    inner = (name for each in code.co_consts if type(each) is CodeType for name in globals_in(each))
     return [*(s.argval for s in dis.get_instructions(code) if s.opname == "LOAD_GLOBAL"), *inner]
 
 
