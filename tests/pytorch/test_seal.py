@@ -188,7 +188,7 @@ def test_an_attribute_that_an_earlier_loop_bound_first_is_not_owed():
 
 
 def test_a_variable_that_gets_a_tensor_is_told_in_that_very_step():
-    said = Process("best = None", "if n == 7: best = w.clone()").said
+    said = Process("best = None", "if n == 7: best = w.clone()\nprint(best)").said
     assert "by step 8 the script has changed `best`" in said[0]
 
 
@@ -270,7 +270,7 @@ def test_a_value_in_which_twins_have_differed_refuses_no_new_process():
 
 
 def test_twins_are_asked_to_look_when_only_one_has():
-    first = Process("seen = None", "if n > 6: seen = w.clone()")
+    first = Process("seen = None", "if n > 6: seen = w.clone()\nprint(seen)")
     first.seal.compare(course := first.course, [first.seal.report, None])
     assert course.survey_at == course.step + 1 and not course.changed["seen"].is_apart
 

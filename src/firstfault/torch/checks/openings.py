@@ -6,9 +6,7 @@ the first numbers. Like the seal, this never decides what is trained.
 """
 
 import dis
-import sys
 import time
-import traceback
 from collections.abc import Callable, Iterator
 from functools import cache
 from itertools import islice
@@ -18,7 +16,7 @@ from firstfault.torch import skeleton
 from firstfault.torch.checks.seal import MAX_NAMES, Seal, listed
 from firstfault.torch.loop.course import Course
 from firstfault.torch.refusal import RefusalError
-from firstfault.torch.state import parts, trails
+from firstfault.torch.state import liveness, parts, trails
 
 _CLOCKS = time.time, time.monotonic, time.perf_counter, time.process_time
 
@@ -86,8 +84,7 @@ def _is_a_time(value: object, spans: list[tuple[float, float]]) -> bool:
 
 def _is_read_later(name: str) -> bool:
     """Any code may read an attribute, or another module's variable."""
-    frames = [(each.f_code, each.f_lasti) for each, _ in traceback.walk_stack(sys._getframe())]
-    own = [(code, at) for code, at in frames if parts.is_the_scripts(code.co_filename)]
+    own = [(each.f_code, each.f_lasti) for each in parts.frames()]
     scope, _, variable = name.rpartition(":")
     if "." in variable or (scope and all(code.co_name != scope for code, _ in own)):
         return True
@@ -99,14 +96,10 @@ def _read_after(code: CodeType, at: int) -> set[str]:
     """After the `for` or the call that is running, but not if it is set again first."""
     steps = [each for each in dis.get_instructions(code) if each.offset >= at]
     end = steps[0].argval if steps and steps[0].opname == "FOR_ITER" else at
-    inner = (each for each in code.co_consts if type(each) is CodeType)
-    found = {*code.co_cellvars, *(name for each in inner for name in parts.globals_in(each))}
+    found = liveness.read_within(code)
     is_set: dict[str, bool] = {}  # by the first instruction that names it
     for each in steps:
-        kinds = [word for word in each.opname.split("_") if word in ("LOAD", "STORE")]
-        if each.opcode in (*dis.hasname, *dis.haslocal) and "ATTR" not in each.opname:
-            names = each.argval if type(each.argval) is tuple else [each.argval]
-            for kind, name in zip(kinds, names, strict=False):
-                if not is_set.setdefault(name, kind == "STORE") and each.offset >= end:
-                    found.add(name)
+        for name, sets in liveness.uses_of(each):
+            if not is_set.setdefault(name, sets) and each.offset >= end:
+                found.add(name)
     return found

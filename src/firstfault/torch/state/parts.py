@@ -102,14 +102,18 @@ def find_the_script() -> dict[str, dict[str, Any]]:
     }
 
 
-def variables() -> dict[str, object]:
-    """Of the script's frames that lead here. No frame is kept, or its loop would never close."""
-    frames, frame = [], sys._getframe().f_back
+def frames() -> list[FrameType]:
+    """The script's that lead here, outermost first. None may be kept, or its loop never closes."""
+    found, frame = [], sys._getframe().f_back
     while frame:
-        frames += [frame] * is_the_scripts(frame.f_code.co_filename)
+        found += [frame] * is_the_scripts(frame.f_code.co_filename)
         frame = frame.f_back
+    return found[::-1]
+
+
+def variables() -> dict[str, object]:
     found: dict[str, object] = {}
-    for frame in reversed(frames):
+    for frame in frames():
         own, at = locals_of(frame), frame.f_code.co_name
         found |= {f"{at}:{k}" if k in found else k: v for k, v in own.items()} if found else own
     return found
@@ -155,7 +159,7 @@ def read_by(function: FunctionType) -> dict[str, Callable[[], object]]:
     """The variables that a function reads from outside itself, each with a way to its value."""
     code, names = function.__code__, function.__globals__
     found: dict[str, Callable[[], object]] = {
-        name: partial(names.get, name) for name in globals_in(code)
+        name: partial(names.get, name) for name in _globals_in(code)
     }
     for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
         found[name] = partial(lambda each: next(iter(gc.get_referents(each)), None), cell)
@@ -163,8 +167,10 @@ def read_by(function: FunctionType) -> dict[str, Callable[[], object]]:
 
 
 @cache
-def globals_in(code: CodeType) -> list[str]:
-    inner = (name for each in code.co_consts if type(each) is CodeType for name in globals_in(each))
+def _globals_in(code: CodeType) -> list[str]:
+    inner = (
+        name for each in code.co_consts if type(each) is CodeType for name in _globals_in(each)
+    )
     return [*(s.argval for s in dis.get_instructions(code) if s.opname == "LOAD_GLOBAL"), *inner]
 
 
