@@ -18,9 +18,12 @@ from types import TracebackType
 
 from firstfault.rank.driver.core import RESEND_S
 from firstfault.torch.checkpoints.saving import Checkpoints
+from firstfault.torch.checks import vouching
+from firstfault.torch.checks.differences import PARTED
 from firstfault.torch.loop.course import Course
 from firstfault.torch.loop.interlude import start_up_s
-from firstfault.torch.refusal import refusal_behind
+from firstfault.torch.refusal import RefusalError, refusal_behind
+from firstfault.torch.state.gradients import LACKS_A_SUM, TRACK_THEM
 from firstfault.torch.transport.runtime import LOOK_S, Runtime
 
 LAST_STEPS = 2  # a replica that is admitted during one step joins the next
@@ -70,6 +73,24 @@ class Latecomers:
         is_first = loaded.loop == 1 and loaded.step <= self._checkpoint_steps
         if self._checkpoints.pass_over_origin(is_first):
             self._runtime.restart(why)
+
+    def make_way_for_a_sum(self, course: Course, was_away: bool) -> None:
+        """Only a process that has trained a step of the loop knows where its buffers are."""
+        why = f"{LACKS_A_SUM} at the end of a loop"
+        if was_away and not self._runtime.driver.restores:
+            return self.await_the_rest(course.loop, why)
+        self.restart_before(course, why)
+        raise RefusalError(f"{why}; {TRACK_THEM}")
+
+    def check_is_vouched_for(self, loaded: Course) -> None:
+        if vouching.is_disputed(self._checkpoints, loaded):
+            why = f"the checkpoint of step {loaded.step} differs from what its writer's twins held"
+            self._checkpoints.mark(PARTED)  # or twins that part there again would go back for ever
+            self.restart_before(loaded, why)
+            raise RefusalError(
+                f"{why}; remove its folder to resume from the one before it, or only its "
+                "next-digest files to load it as it is, and run the job again"
+            )
 
     def _is_a_twin_healing(self) -> bool:
         view = self._runtime.driver.latest

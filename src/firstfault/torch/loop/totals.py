@@ -11,13 +11,16 @@ import sys
 import traceback
 from argparse import Namespace
 from collections.abc import Iterator, Sequence
+from operator import index
 from types import ModuleType, SimpleNamespace
 
 import numpy
 
 from firstfault.torch import skeleton
 from firstfault.torch.loop.course import Course
+from firstfault.torch.loop.phase import Phase
 from firstfault.torch.loop.resumed_step import Counted, ResumedStep
+from firstfault.torch.loop.start import Start
 from firstfault.torch.refusal import RefusalError
 from firstfault.torch.state.parts import locals_of
 from firstfault.torch.state.survey import is_under
@@ -45,6 +48,33 @@ class Totals:
 
     def note_opening(self, item: object, tracked: Sequence[object]) -> None:
         self._item, self._counts = item, _counts(tracked)
+
+    def total_for(
+        self,
+        asked: int,
+        has_changed_state: bool,
+        phase: Phase,
+        start: Start | None,
+        course: Course,
+        tracked: Sequence[object],
+    ) -> int:
+        """At a loop's entry. `has_changed_state` is of the lines that lead there."""
+        is_again = bool(start and start.is_again(phase.number))
+        total = start.total_for(asked) if start and is_again else index(asked)
+        if start and is_again:
+            start.check_total(total)
+        if phase.number:
+            self.check_not_carried(index(asked), tracked)
+        if not (start and phase.number):
+            return total
+        if is_again and not start.is_rerun:
+            # A tracked count that its opening lines have raised again is about to be set back.
+            self.compare(total if asked > total and has_changed_state else asked, total)
+        elif is_again and total != course.total:
+            self.check_is_meant(total, course, tracked)
+        elif not is_again and course.loop and total <= course.step:
+            self.check_has_not_grown(total)
+        return total
 
     def check_not_carried(self, total: int, tracked: Sequence[object]) -> None:
         """At the entry of each phase's loop."""

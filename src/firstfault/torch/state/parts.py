@@ -14,7 +14,7 @@ import sysconfig
 from collections import deque
 from collections.abc import Callable, Iterator
 from copy import copy
-from enum import Enum, auto
+from enum import Enum
 from functools import cache, partial
 from itertools import islice
 from pathlib import Path, PurePath
@@ -47,17 +47,8 @@ _OF_ANY_MODULE = vars(torch.nn.Module()).keys() - {*_REGISTERED}
 _home = ""  # the folder of the script's package, if that is installed like a library
 
 
-class Kind(Enum):
-    SCALAR = auto()
-    TENSOR = auto()
-    ARRAY = auto()
-    RANDOM = auto()
-    MODULE = auto()
-    CONTAINER = auto()
-    CODE = auto()
-    ITERATOR = auto()  # a generator, or a native one
-    OBJECT = auto()
-
+# An iterator is a generator, or a native one.
+Kind = Enum("Kind", "SCALAR TENSOR ARRAY RANDOM MODULE CONTAINER CODE ITERATOR OBJECT")
 
 _BASES: dict[Kind, Any] = {
     Kind.SCALAR: (int, float, complex, str, bytes, type(None), range, PurePath, numpy.generic),
