@@ -22,7 +22,7 @@ script("""
             time.sleep(0.05)
             if job.replica == 1 and used == 10 and not CONTROL and once("pause"):
                 freeze(4)
-        if step.committed:
+        if step.committed and job.replica in step.members:  # a witness reads its twin's items
             used += 1
             if job.step == 5:
                 print(sum(len(each) for each in for_scores))
