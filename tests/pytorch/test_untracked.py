@@ -165,6 +165,7 @@ def test_a_replacement_that_copies_later_weights_as_its_phase_opens_is_refused(
                     for batch in step.work if {batches} else [step.batch]:
                         model(torch.ones(2) * (batch % 3 + 1)).sum().backward()
                 note() if step.committed else None
+            print(model.weight - start)
     """)
     assert done.status == 1 and "lacks `start`" in done.told("the job has failed")[0]
     assert f"step-{done.notes[-1]['step']}" in {p.name for p in tmp_path.glob("checkpoints/*/*")}
