@@ -53,7 +53,25 @@ refused. They are told apart by looking on both sides of each read, and the seal
 We first meant to require equal contents after every load of a loader's state. A load draws its order anew, so the first item's noise differs, and each
 resume would have read its whole pass again. A load is now passed over only if reading is seen to change a data set that has no state.
 
-So the ways remain, and the code grew. Two limits remain too: nothing can look into workers that persist, and a source's own latest state is still trusted, with a warning, when no reading matches.
+So the ways remain, and the code grew. One limit remains too: a source's own latest state is still trusted, with a warning, when no reading matches.
 
 An item that a warm-up had read could not be made again under the next phase's settings, if its source is iterable or has workers. Opening the pass again in
 the same process would repeat a shuffle in place. That replica now starts again, with no warm-up.
+
+## Looking into workers
+
+"Nothing can look into workers" was a wrong guess. A `worker_init_fn` runs in each, also one that is spawned, and can wrap the fetcher there.
+
+| Option | Why it lost, or won |
+|---|---|
+| Read every earlier pass whenever workers persist and contents differ | Right, but the commonest image job would read 90 epochs at each fault |
+| Seed workers anew for each pass, so that noise repeats | A load of a loader's state still gives other noise, and it changes what sound scripts draw |
+| Try a few items in a throw-away worker | It misses a place that moves only at a pass's end |
+| Compare workers' digests between processes | A data set that holds a process id would never match |
+| Each worker compares itself with itself, and reports the last pass that changed it | Chosen. A new process reads only the passes up to that one |
+
+A worker looks as a pass begins and after its first two fetches. What its very first fetch only fills in is excused, or every lazy file handle would cost a pass.
+In pass 6 of 8 items, a resume fetches 11 items with one lazy handle. With a second handle that pass 0 opens later, it fetches 27, where all passes would be 51.
+The same look found an unlisted loss: a `StatefulDataLoader` whose workers do not persist skipped the reads that move their cursor within a pass.
+
+The price is time. A data set with a generator of its own, or a cache that keeps growing, has all its passes read again if its items have noise. The stream warns, and names `checked=False`.

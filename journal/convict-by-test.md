@@ -95,3 +95,11 @@ These count each `if`, `while`, conditional expression, `and`, `or` and filter.
 The count rose. The guesses that went had about 30 conditions, and the experiment that replaces them
 has about 200. What changed is that a wrong guess about who began a stall now costs a test, and not
 a host.
+
+## Wrong numbers, and a successor that matches
+
+A host that lost a comparison and passed its diagnosis was quarantined once its successor matched its twins. That is no test of the host: a script that computes
+otherwise for a while leaves the same evidence. It now gets the one more try that any origin gets.
+
+The cost is that try. A lasting error fails as a witness, before any gradient of its counts. In virtual time, a NaN and a spike spoiled no step in a second try, and the host
+was then quarantined. A 5% error spoiled 172 more steps there, but simulated ranks have no witness. An error that comes and goes can pass a real witness too, until the screen or a patrol finds it.

@@ -55,3 +55,27 @@ Where it is not known whether twins agree on a value, as in a job of one replica
 
 A survey at every step would cost 50 to 100 times that. Surveys only by the clock let a short job die before twins had compared a change, so up to 32
 variables are also glanced at in each step, by identity and version.
+
+## A variable that is set again before it is read
+
+"Looks just like the best weights so far" was true of the values, and not of the code. The best weights are read later, and an evaluation's old output is not.
+`liveness.py` follows every jump and handler from where each frame stands. A variable is left out only if some line sets it and no path reads it first. A function that
+names it, a closure, `globals()` or `eval` anywhere keeps it sealed. So this is a proof, and no guess. Two tests of the seal had a `best` that nothing read, and now print it.
+
+A cache that grows is read and changed in place, as a store of samples is. It still needs `ignore=`.
+
+## A number from a phase's opening
+
+`before = evaluate()` in a phase's opening is read from later weights in a new process. The lines after the loop then set a wrong rate, with status 0.
+
+| Option | Why it lost, or won |
+|---|---|
+| Write the job's number into the script's frame | Nothing tells it from a file descriptor or a replica's own count |
+| Seal such numbers like tensors | Every `began = time.time()` and every score for the log would end a sound job at its first fault |
+| Overhear `Tensor.item` in the opening | It misses a rate that is read from the optimizer, and cannot follow `total / len(losses)` |
+| Keep their digests, and refuse only once a differing one has been read after the loop and the state has changed | Chosen |
+
+Left out are clock readings from within the opening, the phase's own item, numbers in which twins differ, and a joiner whose twin has been there since the loop began.
+Our first version compared with the item by value, so a score of 0.0 in epoch 0 was left out.
+
+What remains is a number that only decides to go on, where the job would have stopped. The lines then change nothing, just as a `print` does. The log names the number.

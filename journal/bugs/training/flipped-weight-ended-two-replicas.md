@@ -39,7 +39,20 @@ The bar after a copy stays. We looked for evidence that would part a flip from a
 
 **A find.** We flipped a weight at nine places around a rejoin. No verdict named a host for it. But the third idea is what the vote does in a
 joiner's first two steps: the elder's flip was copied, and the job exited 0. That is the lone replica's blind spot, two steps longer.
-It is open: `test_a_weight_that_flips_in_a_joiners_only_twin_is_not_copied_to_it`.
 
 **A mistake on the way.** A script that parts at a checkpoint's step every time then restarted for ever. Going back takes two restarts,
 and the lineage between them had no mark, so each split looked like the first. That lineage is now marked as it finds the dispute.
+
+## A joiner and its only twin
+
+We tried again to close those two steps, on paper.
+
+| Idea | Why not |
+|---|---|
+| Refuse, as in later steps | It stops a script whose first update in a new process uses an untracked value, such as a rate that the last iteration left. 0.3.0 trains that rightly, by this copy. Such a job would stop at every fault, for a flip within two steps |
+| Refuse only if weights differ, and heal counts and rates | That script's weights differ too |
+| Go back to the checkpoint | Both then lack the setting, in silence |
+| Let the elder hash its weights after each update | A wrong update is hashed as it is, and the lines after the block may change weights |
+
+None touches the longer time in which the elder trains alone. So the copy stays, and the log now names both causes and what to do.
+`test_a_joiner_that_differs_from_its_only_twin_takes_its_state_and_names_both_causes` and `test_an_update_that_a_replica_makes_alone_stands_whatever_its_cause` each run both executions.
