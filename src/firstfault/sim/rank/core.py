@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from firstfault.effects import Now
 from firstfault.evidence.positions import RankState
+from firstfault.job.channels import label
 from firstfault.job.spec import Job
 from firstfault.job.view import View
 from firstfault.rank.checkpoints import Learn, Reply
@@ -96,6 +97,18 @@ class Rank:
     @property
     def latest(self) -> View:
         return self._driver.latest
+
+    @property
+    def formed_in(self) -> int:
+        return self._background.twins.formed_in
+
+    @property
+    def activity(self) -> str:
+        """What its training thread does, or waits for."""
+        if not self._process.is_parked:
+            return "pipeline" if self._device.missing() else "computing"
+        waits_in = next((label(op.channel) for op in self._driver.pending()), "view")
+        return "sending" if waits_in == "dp" and self._background.twins.wake_at < inf else waits_in
 
     @property
     def donor(self) -> str:

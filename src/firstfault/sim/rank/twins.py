@@ -33,6 +33,7 @@ class Twins:
         self._reduce_s = workload.reduce_s
         self.number: int | None = None
         self.view = process.driver.view  # in which it formed
+        self.formed_in = -1  # the number of the latest view in which it has connected
         self.wake_at = inf
         self.is_mismatched = False  # it has entered another operation than its twins
         self._jobs: list[_Job] = []
@@ -93,6 +94,7 @@ class Twins:
 
     def _connect(self, asked: effects.Connect) -> _Job:
         yield from self._spend((1 - ABORT_SHARE) * self._costs.form_s)
+        self.formed_in = self.view.number
         self._process.asked += self._driver.formed(asked.group)
 
     def _reduce(self, asked: effects.Reduce) -> _Job:
