@@ -217,6 +217,77 @@ class Stages(_Observation, frozen=True):
     spent_s: dict[str, float]
 
 
+Milestone = Literal["told", "formed", "stepped", "stormed"]
+Duration = Literal["urgent", "bulk", "rank_late", "agent_late"]
+
+
+class Passed(_Observation, frozen=True):
+    """Hosts got a view, formed its group, applied a step, or had a fault's storm acknowledged.
+
+    Like the next four, it is seen only with real processes, and only `bench time` uses it.
+    """
+
+    what: Milestone
+    number: int  # of the view or the step, or the fault's index in the scenario
+    hosts: tuple[str, ...]
+    after_ms: tuple[int, ...]  # for each, since `at_s`
+
+
+class Spent(_Observation, frozen=True):
+    """What so many ranks did, in sum, from their last step until they applied this one."""
+
+    step: int
+    ranks: int
+    seconds: dict[str, float]
+
+
+class Timed(_Observation, frozen=True):
+    """How long batches of a lane took to be acknowledged, or by how much timers were late."""
+
+    what: Duration
+    counts: dict[int, int]  # by `firstfault.sim.bench.spread.bucket`
+
+
+class Placed(_Observation, frozen=True):
+    machine: int
+    cores: float
+    names: tuple[str, ...]  # of its hosts and coordinators
+
+
+class Load(Struct, frozen=True, array_like=True, gc=False):
+    processes: int = 0
+    user_s: float = 0.0
+    system_s: float = 0.0
+    queued_s: float = 0.0  # ready to run, with no core free
+
+    @property
+    def cpu_s(self) -> float:
+        return self.user_s + self.system_s
+
+    def since(self, earlier: "Load") -> "Load":
+        return Load(
+            self.processes,
+            self.user_s - earlier.user_s,
+            self.system_s - earlier.system_s,
+            self.queued_s - earlier.queued_s,
+        )
+
+    @classmethod
+    def sum(cls, loads: Iterable["Load"]) -> "Load":
+        columns = zip(*map(msgspec.structs.astuple, loads), strict=True)
+        return cls(*(round(sum(column), 3) for column in columns))
+
+
+class Used(_Observation, frozen=True):
+    """What a machine did in the `for_s` up to `at_s`."""
+
+    machine: int
+    for_s: float
+    wall_ns: int
+    cores_s: dict[str, float]  # of the whole machine, by the kernel's states, such as "iowait"
+    roles: dict[str, Load]
+
+
 class Trouble(_Observation, frozen=True):
     """A failure that no fault explains, such as a traceback or the oracle's objection."""
 
@@ -235,6 +306,7 @@ Observation = (
     Fired | Lifted | Noticed | Started | Exited | Applied | Offered | Spooled | Acked | ReadBack
     | Chosen | Accepted | Coordinator | StaleAct | Disturbed | Starved | Reported | Stages | Trouble
     | Repeated | Finished | Stopped | Mismatched | Struck | Extra | Spoiled
+    | Passed | Spent | Timed | Placed | Used
 )  # fmt: skip
 
 _O = TypeVar("_O", bound=_Observation)

@@ -5,6 +5,7 @@ import click
 from firstfault.cli.bench.ingest import ingest
 from firstfault.cli.bench.job import job
 from firstfault.cli.bench.rules import rules
+from firstfault.cli.bench.time import time
 
 
 @click.group()
@@ -15,3 +16,4 @@ def bench() -> None:
 bench.add_command(job)
 bench.add_command(rules)
 bench.add_command(ingest)
+bench.add_command(time)

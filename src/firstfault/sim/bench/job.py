@@ -16,7 +16,7 @@ from typing import Any, Literal, NamedTuple
 
 from firstfault.config.loading import validate
 from firstfault.job.topology import Topology
-from firstfault.sim.checker.run import Run
+from firstfault.sim.checker.run import Run, Step
 from firstfault.sim.history import History, Stages
 from firstfault.sim.lost_time import Lag
 from firstfault.sim.outcome import Outcome, VerdictSeen
@@ -112,14 +112,22 @@ class Charge(NamedTuple):
 
 
 def charges(scenario: Scenario, history: History) -> dict[str, Charge]:
-    """By fault. The last one's period ends with the run."""
     run = Run(scenario, history)
-    lag, hits = Lag(run), [hit for hit in run.faults.values() if hit.fault.hits == "hosts"]
+    lag = Lag(run)
+    return {
+        name: Charge(lag.growth_s(steps), run.dropped(steps[1:]))
+        for name, steps in charged_steps(run).items()
+    }
+
+
+def charged_steps(run: Run) -> dict[str, list[Step]]:
+    """By fault, from the last step before it. The last one's period ends with the run."""
+    hits = [hit for hit in run.faults.values() if hit.fault.hits == "hosts"]
     hits.sort(key=lambda hit: hit.at_s)
     firsts = [sum(step.at_s <= hit.at_s for step in run.steps) - 1 for hit in hits]
     periods = pairwise([*firsts, len(run.steps) - 1])
     return {
-        hit.fault.id: Charge(lag.growth_s(steps), run.dropped(steps[1:]))
+        hit.fault.id: steps
         for hit, (first, last) in zip(hits, periods, strict=True)
         if first >= 0 and (steps := run.steps[first : last + 1])
     }

@@ -22,6 +22,7 @@ class Printed(Struct, frozen=True):
     lines: list[str]
     kernel: bool  # in the kernel's log; otherwise in a rank's
     epoch: int | None = None  # of a storm: the epoch that caused it
+    ends: int | None = None  # if they are a storm's last, its fault's index in the scenario
 
 
 class _Source(Struct):
@@ -29,6 +30,7 @@ class _Source(Struct):
     total: float
     due_s: Callable[[int], float]  # when its nth line is due, from 0
     epoch: int | None = None
+    fault: int | None = None
     printed: int = 0
 
     def next_s(self) -> float:
@@ -110,13 +112,15 @@ class Noise:
                 name = source.names[serial % len(source.names)]
                 batch.append(lines.render(name, self._host, now_s, 0, 4000, rank, serial))
             if batch:
-                printed.append(Printed(batch, source.names[0] in lines.KERNEL, source.epoch))
+                ends = source.fault if source.printed == source.total else None
+                printed.append(Printed(batch, source.names[0] in lines.KERNEL, source.epoch, ends))
         return printed
 
     def _source(self, change: Change, now_s: float) -> _Source | None:
         if change.stage == "storm":
             due_s = partial(_storm_due_s, self._scenario.storm, now_s, self._share, self._phase)
-            return _Source(lines.STORM, self._share, due_s, change.epoch)
+            index = [fault.id for fault in self._scenario.faults].index(change.fault)
+            return _Source(lines.STORM, self._share, due_s, change.epoch, index)
         if change.stage == "begin" and self._host in change.targets:
             match fault := self._scenario.fault(change.fault):
                 case faults.LogFlood():

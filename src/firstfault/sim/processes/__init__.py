@@ -7,5 +7,6 @@ pack, setting              a process that holds one agent or one rank, or many i
 agent, rank, zombie        what a pack holds
 coordinators               real coordinators, on machines that misbehave
 fabric, storage            the training network, and the checkpoint store
+stopwatch, meter           where the time goes, in the job and on the machines
 control, pipe, recorder    faults going down, and observations coming up
 """

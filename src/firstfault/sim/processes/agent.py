@@ -25,6 +25,7 @@ from firstfault.sim.physical.physics import Physics
 from firstfault.sim.physical.storm import Noise
 from firstfault.sim.processes import control
 from firstfault.sim.processes.setting import Surroundings, WallClock
+from firstfault.sim.processes.stopwatch import AgentWatch
 from firstfault.sim.scenario import STORM_S
 from firstfault.wire.peers import Peer
 
@@ -107,6 +108,7 @@ class SimulatedAgent(HostAgent):
         self._drain_speed = min(max(speed, 1.0), MAX_DRAIN_SPEED)
         self._queued: deque[Input] | None = None
         self._draw = random.Random(f"{setting.scenario.seed}/{host}/lag")
+        self._watch = AgentWatch(host, around.recorder, around.tally)
         self._regroup = 0
         self._running = False
 
@@ -151,6 +153,11 @@ class SimulatedAgent(HostAgent):
         else:
             self._queued.append(step)
 
+    def _wake(self) -> None:
+        if self._queued is None:
+            self._watch.woke("agent_late", self._timer_at_s)
+        super()._wake()
+
     def _print(self) -> None:
         if self._queued is not None or not self._running:
             return
@@ -162,6 +169,8 @@ class SimulatedAgent(HostAgent):
             due_s += (now_s - self._drained_from_s) * (self._drain_speed - 1)
         for printed in self._noise.due(due_s):
             self._around.recorder.add(seen.Offered(now_s, len(printed.lines)))
+            if printed.ends is not None:
+                self._watch.storm_ends(printed.ends)
             self.feed(printed.lines, printed.epoch)
         soonest_s = -math.inf if self._around.draining else self._noise.wake_at
         self._printer.no_later_than(max(soonest_s, now_s + NOISE_GAP_S))
@@ -189,12 +198,16 @@ class SimulatedAgent(HostAgent):
         match effect:
             case contract.Spool():
                 record(seen.Spooled(time.monotonic(), effect.batch.count))
+                self._watch.sealed(effect.batch)
             case contract.Acknowledged(batch=batch):
                 record(seen.Acked(time.monotonic(), (seen.receipt(batch),)))
+                self._watch.acknowledged(batch)
                 if holds_hardware_record(batch):
                     self._around.cues.give(cue("acked", time.monotonic()))
                 if not self._around.setting.layout.packs:
                     self._around.recorder.flush()  # this process may be killed at any moment
-            case contract.Announce(view=view) if view.regroup > self._regroup:
-                self._regroup = view.regroup
-                self._around.cues.give(cue("told", time.monotonic(), view=view.regroup))
+            case contract.Announce(view=view):
+                self._watch.told(view)
+                if view.regroup > self._regroup:
+                    self._regroup = view.regroup
+                    self._around.cues.give(cue("told", time.monotonic(), view=view.regroup))

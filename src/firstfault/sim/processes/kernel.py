@@ -27,7 +27,7 @@ from firstfault.sim.processes.pipe import PackPipe
 from firstfault.sim.processes.recorder import Recorder
 from firstfault.sim.processes.setting import Setting
 
-PACK = "pack"  # the fork server's role for a process that holds agents or ranks
+AGENTS, RANKS = "agents", "ranks"  # the fork server's roles for packs
 _SIGNALS = {"stop": signal.SIGSTOP, "continue": signal.SIGCONT, "kill": signal.SIGKILL}
 _FIRST_PID = 4000
 
@@ -209,23 +209,23 @@ class Kernel:
         self, host: _Host, assignment: Assignment | None, is_agent: bool = False
     ) -> _Tenant:
         """Agents and ranks never share a pack: on a real host, a storm does not slow the ranks."""
-        number = next(self.numbers)
+        number, role = next(self.numbers), AGENTS if is_agent else RANKS
         if not self._layout.packs:
-            pipe = self._spawn(number, partial(self._ended, number))
+            pipe = self._spawn(number, role, partial(self._ended, number))
         elif (pack := (self._layout.first_in_pack[host.name], is_agent)) in self._packs:
             pipe = self._packs[pack]
         else:
             died = partial(self._trouble, f"the pack of {pack[0]}")
-            pipe = self._packs[pack] = self._spawn(next(self.numbers), died)
+            pipe = self._packs[pack] = self._spawn(next(self.numbers), role, died)
         self._tenants[number] = _Tenant(number, host, pipe, assignment)
         return self._tenants[number]
 
-    def _spawn(self, number: int, on_exit: Callable[[int], None]) -> PackPipe:
+    def _spawn(self, number: int, role: str, on_exit: Callable[[int], None]) -> PackPipe:
         """An exit is taken up only once all that the process said has been read."""
         loop = asyncio.get_running_loop()
         code: asyncio.Future[int] = loop.create_future()
         pipe: PackPipe = PackPipe(
-            self._nursery.start(number, PACK, code.set_result),
+            self._nursery.start(number, role, code.set_result),
             control.FromPack,
             lambda message: self._receive(pipe, message),
             lambda: code.add_done_callback(lambda _: on_exit(code.result())),

@@ -39,6 +39,12 @@ class _Request(Struct, array_like=True):
     signal: int = 0  # or to send to it, and to its own children
 
 
+class _News(Struct, array_like=True):
+    number: int
+    pid: int
+    code: int | None = None  # once it has ended
+
+
 class Nursery:
     """The harness's end. Make it before any event loop, and `close` it last."""
 
@@ -53,14 +59,15 @@ class Nursery:
         theirs.close()
         self._socket.setblocking(False)
         self._unsent: deque[tuple[_Request, socket.socket | None]] = deque()
-        self._on_exit: dict[int, Callable[[int], None]] = {}
+        self._children: dict[int, tuple[str, Callable[[int], None]]] = {}
+        self.roles: dict[int, str] = {}  # by process id
 
     def start(self, number: int, role: str, on_exit: Callable[[int], None]) -> socket.socket:
         """`on_exit` is given the status as `Popen.returncode` would give it."""
-        if not self._on_exit:
+        if not self._children:
             asyncio.get_running_loop().add_reader(self._socket, self._read)
         ours, theirs = socket.socketpair()
-        self._on_exit[number] = on_exit
+        self._children[number] = role, on_exit
         self._unsent.append((_Request(number, role), theirs))
         self._write()
         return ours
@@ -92,8 +99,12 @@ class Nursery:
     def _read(self) -> None:
         with contextlib.suppress(BlockingIOError):
             while data := self._socket.recv(_MAX_MESSAGE_BYTES):
-                number, code = msgspec.msgpack.decode(data, type=tuple[int, int])
-                self._on_exit.pop(number)(code)
+                news = msgspec.msgpack.decode(data, type=_News)
+                if news.code is None:
+                    self.roles[news.pid] = self._children[news.number][0]
+                else:
+                    del self.roles[news.pid]
+                    self._children.pop(news.number)[1](news.code)
             asyncio.get_running_loop().remove_reader(self._socket)
             raise ChildProcessError("the fork server has died")
 
@@ -155,6 +166,7 @@ class _Server:
         with contextlib.suppress(OSError):
             os.setpgid(pid, pid)  # as the child does too, since either may run first
         self._pids[request.number], self._numbers[pid] = pid, request.number
+        self._harness.send(msgspec.msgpack.encode(_News(request.number, pid)))
 
     def _become(self, role: str, pipe: socket.socket) -> None:
         os.setpgid(0, 0)
@@ -175,7 +187,7 @@ class _Server:
                     _signal_group(self._pids.pop(number), signal.SIGKILL)
                 code = os.waitstatus_to_exitcode(os.waitpid(ended.si_pid, 0)[1])
                 if number is not None:
-                    self._harness.send(msgspec.msgpack.encode((number, code)))
+                    self._harness.send(msgspec.msgpack.encode(_News(number, ended.si_pid, code)))
 
 
 def _exit_after(main: Callable[[], None]) -> NoReturn:

@@ -26,6 +26,7 @@ from firstfault.sim.physical.physics import Act
 from firstfault.sim.processes import control
 from firstfault.sim.processes.fabric import Fabric
 from firstfault.sim.processes.setting import Surroundings, WallClock
+from firstfault.sim.processes.stopwatch import RankWatch
 from firstfault.sim.processes.storage import StorageClient
 from firstfault.sim.rank import effects
 from firstfault.sim.rank.core import Rank
@@ -65,7 +66,11 @@ class RankShell:
             process=secrets.randbits(62), host=assignment.host, now=self._clock.now(),
             workload=around.setting.workload, cascade_s=self._scenario.clock.cascade_ms / 1000,
         )  # fmt: skip
-        self._alarm = Alarm(partial(self._apply, self._core.tick))
+        self._alarm = Alarm(self._wake)
+        is_timed = self._client and assignment.local_rank == job.ranks_per_host - 1
+        self._watch = (
+            RankWatch(assignment.host, around.recorder, around.tally) if is_timed else None
+        )
         self._queued: deque[_Input] | None = None
         self._paused_at_s = 0.0
         self._starved_since_s = -1.0
@@ -132,6 +137,11 @@ class RankShell:
         else:
             self._queued.append(partial(self._core.on_message, message))
 
+    def _wake(self) -> None:
+        if self._watch and self._queued is None:
+            self._watch.woke("rank_late", self._core.wake_at)
+        self._apply(self._core.tick)
+
     def _read_view(self) -> None:
         if self._client:
             self._apply(partial(self._core.on_view, self._client.orders()[1]))
@@ -158,6 +168,8 @@ class RankShell:
             else:
                 self._do(effect)
         self._alarm.no_later_than(self._core.wake_at)
+        if self._watch:
+            self._watch.look(self._core)
         if self._core.changes != self._published and not self._publishing:
             self._publishing = True  # once for all the messages that arrive in this turn
             self._loop.call_soon(self._publish)
@@ -197,6 +209,8 @@ class RankShell:
                 (step.rank,), (step.generation,), (step.state,), step.batches,
             )
         )  # fmt: skip
+        if self._watch:
+            self._watch.stepped(step.step)
         if step.view != self._applied_view:
             self._applied_view = step.view
             if step.generation:

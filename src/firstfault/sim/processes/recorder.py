@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable
 from itertools import chain
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -12,8 +13,11 @@ from firstfault.sim.history import (
     Exited,
     Observation,
     Offered,
+    Passed,
+    Spent,
     Spooled,
     Started,
+    Timed,
 )
 from firstfault.sim.processes.control import Cue
 
@@ -28,6 +32,9 @@ _MERGES: dict[type, tuple[tuple[str, ...], tuple[str, ...]]] = {
     Acked: ((), ("batches",)),
     Spooled: ((), ("events",)),
     Offered: ((), ("lines",)),
+    Passed: (("what", "number"), ("hosts",)),
+    Spent: (("step",), ("ranks", "seconds")),
+    Timed: (("what",), ("counts",)),
 }
 
 
@@ -72,8 +79,18 @@ class Cues:
 def _merged(group: list[Observation]) -> Observation:
     if len(group) == 1:
         return group[0]
-    totals: dict[str, object] = {"at_s": min(seen.at_s for seen in group)}
+    at_s = min(seen.at_s for seen in group)
+    totals: dict[str, object] = {"at_s": at_s}
     for name in _MERGES[type(group[0])][1]:
-        parts = [getattr(seen, name) for seen in group]
-        totals[name] = sum(parts) if isinstance(parts[0], int) else tuple(chain(*parts))
+        totals[name] = _total([getattr(seen, name) for seen in group])
+    if passed := [seen for seen in group if isinstance(seen, Passed)]:
+        totals["after_ms"] = tuple(
+            ms + round(1000 * (seen.at_s - at_s)) for seen in passed for ms in seen.after_ms
+        )
     return replace(group[0], **totals)
+
+
+def _total(parts: list[Any]) -> object:
+    if isinstance(parts[0], dict):
+        return {key: sum(part.get(key, 0) for part in parts) for key in set(chain(*parts))}
+    return sum(parts) if isinstance(parts[0], int) else tuple(chain(*parts))

@@ -14,6 +14,7 @@ from firstfault.sim.physical.physics import Physics
 from firstfault.sim.processes import control
 from firstfault.sim.processes.layout import Layout
 from firstfault.sim.processes.recorder import Cues, Recorder
+from firstfault.sim.processes.stopwatch import Tally
 from firstfault.sim.rank.workload import Workload
 
 GATHER_S = 0.02
@@ -49,6 +50,10 @@ class Surroundings:
     @cached_property
     def recorder(self) -> Recorder:
         return Recorder(lambda observed: self.send(control.Report(observed)), GATHER_S)
+
+    @cached_property
+    def tally(self) -> Tally:
+        return Tally(self.recorder)
 
     @cached_property
     def cues(self) -> Cues:

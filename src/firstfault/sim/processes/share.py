@@ -30,8 +30,9 @@ from firstfault.sim.physical.injector import Arrival, Change
 from firstfault.sim.physical.physics import Act, Physics
 from firstfault.sim.processes import control, storage
 from firstfault.sim.processes.coordinators import SimulatedMachine
-from firstfault.sim.processes.kernel import PACK, Kernel
-from firstfault.sim.processes.layout import Layout
+from firstfault.sim.processes.kernel import AGENTS, RANKS, Kernel
+from firstfault.sim.processes.layout import Layout, usable_cores
+from firstfault.sim.processes.meter import Meter
 from firstfault.sim.processes.nursery import Nursery
 from firstfault.sim.processes.pack import run_pack
 from firstfault.sim.processes.pipe import PackPipe
@@ -115,6 +116,11 @@ class Share:
         mine = self.layout.hosts_of[self.machine]
         match body := directive.body:
             case control.Phase("boot"):
+                names = (*mine, *self._machines)
+                self._recorder.add(
+                    seen.Placed(time.monotonic(), self.machine, usable_cores(), names)
+                )
+                Meter(self.machine, lambda: self._nursery.roles, self._recorder.add).read()
                 later = set(self.scenario.all_spares) - set(self.scenario.spares)
                 for host in mine:
                     if host not in later:
@@ -192,7 +198,7 @@ class Share:
             self._start_coordinator(name)
 
     def _child(self, role: str, pipe: socket.socket) -> None:
-        if role == PACK:
+        if role in (AGENTS, RANKS):
             run_pack(self._setting, pipe)
         elif role == STORAGE_ROLE:
             folder = self._setting.folder / "checkpoints"

@@ -13,6 +13,7 @@ from functools import partial
 from pathlib import Path
 
 import uvloop
+from msgspec.structs import replace
 
 from firstfault.sim import history as seen
 from firstfault.sim.processes import control
@@ -54,7 +55,13 @@ def merge(layout: Layout, folders: Sequence[Path], disturbed: Iterable[int]) -> 
     paths = sorted({path for folder in folders for path in folder.rglob(seen.FILE_NAME)})
     if not paths:
         raise ValueError(f"there is no {seen.FILE_NAME} under {', '.join(map(str, folders))}")
-    history = seen.History(each for path in paths for each in seen.History.load(path))
+    history, found = seen.History(), set[seen.Receipt]()
+    for path in paths:
+        for each in seen.History.load(path):
+            if isinstance(each, seen.ReadBack):  # stores hold much the same, in gigabytes
+                each = replace(each, batches=tuple(set(each.batches) - found))
+                found.update(each.batches)
+            history.add(each)
     for machine in disturbed:
         history.add(seen.Disturbed(history.zero_s, tuple(layout.hosts_of[machine])))
     return history
