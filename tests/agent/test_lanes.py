@@ -59,6 +59,18 @@ def test_lines_of_an_earlier_epoch_keep_it_and_are_bulk():
     assert [spool.batch.epoch for spool in driver.of(Spool)] == [0, 1]
 
 
+def test_lines_that_alternate_between_epochs_make_one_batch_for_each():
+    driver = Driver.training()
+    for number in range(6):
+        driver.do("on_lines", [f"line {number}"], epoch=number % 2)
+    driver.wait(0.1)
+    batches = [unseal(spool.batch) for spool in driver.of(Spool)]
+    assert [[event.text[-1] for event in each] for each in batches] == [[*"024"], [*"135"]]
+    events = [event for each in batches for event in each]
+    assert [event.seq for event in events] == [1, 2, 3, 4, 5, 6]
+    assert [event.text[-1] for event in sorted(events, key=lambda e: e.order)] == [*"012345"]
+
+
 def test_a_majority_acknowledges_a_batch_once():
     driver = unanswered()
     batch = fatal_batch(driver)

@@ -4,7 +4,7 @@
   under 100 ms. In a large job a bulk batch then waits for its host's turn (see `pace`).
 - A bulk batch stays open, for up to a second, while an earlier one is unacknowledged. Coordinators
   pay per batch, so the busier they are, the fewer they get.
-- A batch holds one epoch's events.
+- A batch holds one epoch's events. Bulk lines that alternate between epochs are gathered first.
 - While the bulk spool is full, bulk lines are counted instead of recorded, and the count is
   recorded once there is room. Reading never stops, since a fatal record may be the next line.
 """
@@ -226,9 +226,19 @@ class Recorder:
             self._seal(stream, now_s)
 
     def _seal(self, stream: _Stream, now_s: float, telling: bool = False) -> None:
-        for _, (*events,) in groupby(stream.open, key=attrgetter("epoch")):
+        ordered = _by_epoch(stream.open) if stream is self._bulk else stream.open
+        for _, (*events,) in groupby(ordered, key=attrgetter("epoch")):
             batch = seal(events, telling)
             # Sending comes first: no incarnation is reused, so nothing depends on the spool's copy.
             stream.outbox.submit(batch, now_s, first=events[-1].fault is not None)
             self._out.append(Spool(batch))
         stream.open, stream.chars, stream.seal_from_s = [], 0, inf
+
+
+def _by_epoch(events: list[Event]) -> list[Event]:
+    """Nothing has seen their `seq` yet, and `order` keeps the order in which they were read."""
+    ordered = sorted(events, key=attrgetter("epoch"))
+    return [
+        event if event is former else replace(event, seq=former.seq)
+        for event, former in zip(ordered, events, strict=True)
+    ]
