@@ -228,6 +228,19 @@ def test_a_wait_is_reported_once_it_is_seen_but_only_of_a_rank_in_no_operation()
     assert blocked(driver) == [("unknown", "")] * 2
 
 
+@pytest.mark.parametrize("seen", [Wait("file", "/data/shard-7"), Wait(manner="polls")])
+def test_a_wait_that_has_ended_is_still_told_of_until_the_rank_moves(seen):
+    driver = Driver.training(inventory=(kernel := Sees()))
+    kernel.seen = seen
+    driver.block(0, pending=())
+    driver.wait(55)
+    kernel.seen = Wait()
+    driver.wait(2)
+    at = driver.snapshots()[-1].positions[0]
+    assert (at.blocked_on, at.polls) == ("unknown", False)
+    assert at.excused_s == pytest.approx(55, abs=1)
+
+
 def test_a_ranks_own_word_comes_first_and_a_suspended_rank_waits_on_nothing():
     driver = Driver.training(inventory=(kernel := Sees()))
     kernel.seen = Wait("file", "/store")

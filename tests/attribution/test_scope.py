@@ -74,6 +74,15 @@ def test_a_noted_record_does_not_explain_a_wait_for_a_file():
     assert [each.rule for each in scene.verdict().findings] == ["blocked"]
 
 
+@pytest.mark.parametrize(("worked_s", "answer"), [(0.3, None), (LONG, ("attributed", "h2"))])
+def test_nor_is_that_wait_held_against_a_rank_whose_file_has_come(worked_s, answer):
+    scene = Scene()
+    report = scene.report(2, enqueued=2, still_s=20 + worked_s, noted=NOTED)
+    edit_positions(scene, report, {"excused_s": 20.0, "waited_s": 20.0})
+    scene.others_wait_on_rank_2(20 + worked_s)
+    assert scene.answer() == answer
+
+
 def test_a_pause_beside_a_noted_record_may_still_end():
     scene = Scene(timeout_s=600)
     scene.report(2, enqueued=2, still_s=51, noted=NOTED)

@@ -31,6 +31,7 @@ BlockedOn = Literal[
     "thread",  # a lock, queue, thread or child of its own process
     "unknown",  # it computes or sleeps, or the host could not look
 ]
+SHARED_WAITS = ("file", "store", "loader")  # these may be another host's doing
 NOT_YET_READ = "not yet read"  # the name of an unknown wait, while the first look is under way
 # A rank that has left its process group blocks nobody, however long it then takes.
 UNWATCHED_S = 365 * 86_400.0
@@ -102,6 +103,7 @@ class Position(Struct, frozen=True, array_like=True, gc=False):
     polls: bool = False
     spins: bool = False  # its main thread runs without a break, and makes no move
     waited_s: float = 0.0  # how far into this stillness it was last seen to sleep or wait
+    excused_s: float = 0.0  # the same, of a wait for a file, a key or its data, or of polling
 
     @property
     def is_busy(self) -> bool:

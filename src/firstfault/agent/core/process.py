@@ -25,6 +25,7 @@ class Process:
         self.suspension: tuple[float, float] | None = None  # the latest: how long, and its end
         self.wait = Wait()  # as last seen, while it is stalled in no operation
         self.waited_at_s = -inf  # when it was last seen to sleep or wait there
+        self.excused_at_s = -inf  # the same, for something that may be beyond its host
         self.is_dormant = False  # as in `Position`
         self.words = LastWords(rank)
         self._stepped = (0, 0.0, 0.0)  # the latest step that was seen, when, and how long it took

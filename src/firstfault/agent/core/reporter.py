@@ -27,7 +27,7 @@ from firstfault.agent.core.supervisor import Supervisor
 from firstfault.agent.core.traffic import Traffic
 from firstfault.effects import Now
 from firstfault.evidence.events import LAST_POSITIONS
-from firstfault.evidence.positions import NotedRecord, Outage, Snapshot
+from firstfault.evidence.positions import SHARED_WAITS, NotedRecord, Outage, Snapshot
 from firstfault.job import channels
 from firstfault.job.spec import MAX_STALL_LIMIT_S, Job, Timing
 from firstfault.job.view import View
@@ -320,6 +320,8 @@ class Reporter:
             is_busy = seen.on == "device" or seen.manner == "spins"
             if not is_busy and (seen.on != "unknown" or seen.manner or seen.unwoken_s > 0):
                 process.waited_at_s = now_s
+            if seen.on in SHARED_WAITS or seen.manner == "polls":
+                process.excused_at_s = now_s
             has_changed = (seen.on, seen.manner) != (before.on, before.manner)
             is_news |= has_changed and (process in idle or now_s < self._watched_until_s)
         return is_news

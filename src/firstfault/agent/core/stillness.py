@@ -249,6 +249,7 @@ class Stillness:
             self.main_still_s(process, now_s), process.has_raised and not process.ended,
             process.is_dormant, polls, wait.manner == "spins",
             max(0.0, still_s - (now_s - process.waited_at_s)),
+            max(0.0, still_s - (now_s - process.excused_at_s)),
         )  # fmt: skip
 
 

@@ -15,20 +15,17 @@ from firstfault.attribution.verifier.evidence import (
     owes,
     require,
 )
-from firstfault.evidence.positions import LOOKUP_S, UNWATCHED_S, Position
+from firstfault.evidence.positions import LOOKUP_S, SHARED_WAITS, UNWATCHED_S, Position
 from firstfault.job import channels
 from firstfault.job.topology import Topology
 
 _EXITED = ("terminated", "finished")
 
 
-_SHARED = ("file", "store", "loader")
-
-
 def check_stall(finding: Finding, proof: Proof, evidence: Evidence) -> None:
     reports = {evidence.event(name).host: evidence.report(name) for name in proof.events}
     suspects = set(reports)
-    if finding.outcome == "ambiguous" and len(reports) == 1:  # or the far end of its transfer
+    if finding.outcome == "ambiguous" and suspects < set(finding.hosts):  # or the far ends
         stuck = filter(None, map(evidence.position, finding.ranks))
         members = (channels.members(op.channel) for at in stuck for op in at.pending[:1])
         suspects.update(evidence.host(rank) for each in members for rank in each)
@@ -52,12 +49,14 @@ def check_stall(finding: Finding, proof: Proof, evidence: Evidence) -> None:
             is_its_own = is_its_own or root.state not in ("running", "loading", "ready")
             is_its_own = is_its_own or _is_stuck_alone(root, evidence)
             require(is_its_own or not _may_wait(root, evidence), "it waits for something shared")
+            is_covered = root.still_s - root.excused_s >= proof.window_s
+            require(is_its_own or is_covered, "it waited for something shared in that window")
 
 
 def _may_wait(root: Position, evidence: Evidence) -> bool:
     """Earlier agents said that a rank polls if it merely did not sleep."""
     polls = root.polls and evidence.bundle.rules_version >= FIRST_PROVISIONAL_RULES
-    return polls or root.blocked_on in _SHARED
+    return polls or root.blocked_on in SHARED_WAITS
 
 
 def _is_stuck_alone(root: Position, evidence: Evidence) -> bool:
