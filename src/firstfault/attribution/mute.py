@@ -15,6 +15,20 @@ def may_be_starved(case: Case, host: str) -> bool:
     return case.facts.silences[host].may_be_starved and case.reach.kernel_answers(host)
 
 
+def has_frozen(case: Case, host: str) -> bool:
+    """Whether that is shown though other trouble holds the job up, so that no wait can show it.
+
+    If the job went on after it fell silent, its ranks ran, and only its agents had been stopped.
+    """
+    facts, silence = case.facts, case.facts.silences[host]
+    if facts.bundle.moving or not silence.has_priority:
+        return False
+    ranks = {*facts.ranks_on(host)}
+    waiters = (node.waiters[0] for node in case.graph.nodes if not ranks.isdisjoint(node.blockers))
+    waited_s = max((max(each.still_s, each.apart_s) for each in waiters), default=0.0)
+    return waited_s + facts.timing.unseen_s >= silence.for_s
+
+
 def kept_out(case: Case, hosts: list[str], window_s: float) -> Draft:
     facts = case.facts
     return Draft(
