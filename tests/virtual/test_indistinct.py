@@ -39,12 +39,29 @@ def test_a_dead_path_that_no_probe_or_counter_shows_has_both_ends_named(probes_p
     assert answers(scenario)[0] == ("ambiguous", "h0", "h1")
 
 
-@known_issue
 def test_so_has_one_in_a_collective_of_three_hosts(probes_pass, monkeypatch):
     monkeypatch.setattr(Traffic, "look", lambda *_: None)
     job = {"tp": 3, "pp": 1, "dp": 1, "ranks_per_host": 1}
     scenario = scene(fault("path_blackhole", "h0", "h1", one_way=True), job=job)
     assert {"ambiguous", "h0", "h1"} <= {*answers(scenario)[0]}
+
+
+@pytest.mark.parametrize(
+    ("job", "answer"),
+    [
+        ({"dp": 3, "elastic": False}, ("ambiguous", "h0", "h1", "h2")),
+        ({"dp": 17, "elastic": False}, ("unattributed",)),
+        ({"dp": 3}, ("unattributed",)),
+    ],
+    ids=["all restart anyway", "too many to list", "the others can train on"],
+)
+def test_nor_is_one_end_named_in_a_collective_across_replicas(
+    probes_pass, monkeypatch, job, answer
+):
+    monkeypatch.setattr(Traffic, "look", lambda *_: None)
+    dropped = fault("path_blackhole", "h0", "h1", one_way=True)
+    scenario = scene(dropped, job={"tp": 1, "pp": 1} | job, policy={"sit_out": False})
+    assert answers(scenario)[0] == answer
 
 
 def bad_adapter(peers, for_s):
@@ -148,6 +165,8 @@ def test_a_blind_host_that_hangs_in_long_steps_is_named_in_time():
 
 
 def test_a_blind_host_that_hangs_in_long_steps_gets_a_verdict_once_the_job_has_stopped():
-    verdicts = outcome_of(blind_hang_in_long_steps(duration_s=340)).verdicts
+    verdicts = outcome_of(blind_hang_in_long_steps(duration_s=370)).verdicts
     assert verdicts[0].after_s <= 45 + 50  # the others miss it only at the end of their step
-    assert [each.hosts for each in verdicts if each.hosts] == [["h1"]]
+    first, named = verdicts
+    assert first.outcome == "unattributed" and named.hosts == ["h1"]
+    assert named.after_s <= 3 * 45 + 5  # until then, a sound host may be at work

@@ -33,13 +33,13 @@ def test_a_blind_stage_is_not_convicted_for_a_gpu_that_died_in_its_send_or_recei
 
 
 @cache
-def blind_at_half_speed(pp, dp):
+def blind_at_half_speed(pp, dp, factor=2, duration_s=340):
     scenario = scene(
         blind("h1", 190, 250),
-        fault("straggler", "h1", at_s=200, factor=2, for_s=200),
+        fault("straggler", "h1", at_s=200, factor=factor, for_s=200),
         job={"pp": pp, "dp": dp, "elastic": False},
         timing=REAL | {"step_s": 45.0, "pass_s": 15.0},
-        duration_s=340,
+        duration_s=duration_s,
     )
     return outcome_of(scenario)
 
@@ -53,10 +53,16 @@ def test_a_blind_host_at_half_speed_in_long_passes_is_not_named(pp, dp):
     }
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 @pytest.mark.parametrize(("pp", "dp"), [(1, 4), (2, 2)])
 def test_nor_does_it_get_any_verdict(pp, dp):
     assert blind_at_half_speed(pp, dp).verdicts == []
+
+
+@pytest.mark.parametrize(("pp", "dp"), [(1, 4), (2, 2)])
+@pytest.mark.parametrize("factor", [2.4, 3.0])
+def test_nor_is_one_named_that_is_as_slow_as_a_sound_host_can_be(pp, dp, factor):
+    outcome = blind_at_half_speed(pp, dp, factor, duration_s=420)
+    assert not outcome.plans and not any(each.hosts for each in outcome.verdicts)
 
 
 def outvoted():

@@ -9,6 +9,8 @@ from msgspec.structs import replace
 
 from firstfault.agent.core.contract import NoInventory
 from firstfault.agent.core.traffic import Traffic
+from firstfault.observe.roster import Roster
+from firstfault.records import SitOut
 from firstfault.sim.checker.run import Run
 from firstfault.sim.checker.verdicts import no_sound_host_is_convicted, wrongly_named
 from firstfault.sim.physical.adapters import Adapters
@@ -149,13 +151,7 @@ def look_alike(shared, one, other, tables, over=None):
     assert ours == theirs
 
 
-SLOW_AND_BLIND = "a blind host runs at half speed, or hangs"
-IS_NAMED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the slow one is named")
-
-
-@pytest.mark.parametrize(
-    "name", [pytest.param(name, marks=[IS_NAMED] * (name == SLOW_AND_BLIND)) for name in PAIRS]
-)
+@pytest.mark.parametrize("name", PAIRS)
 def test_no_agent_sees_a_difference_within_a_minute(name):
     look_alike(*PAIRS[name])
 
@@ -165,6 +161,57 @@ def test_nor_between_a_suspended_host_and_a_stalled_agent(name, monkeypatch):
     stall_agents(monkeypatch)
     monkeypatch.setattr(Physics, "kernel_runs", lambda *_: True)
     look_alike(*SUSPENDED[name])
+
+
+def test_nor_between_a_host_that_is_suspended_and_one_whose_agent_is_in_a_slow_step(monkeypatch):
+    """Waiting would stop every replica for the stall limit. Sitting out is soon undone."""
+    stall_agents(monkeypatch)
+    monkeypatch.setattr(Physics, "kernel_runs", lambda *_: True)
+    frozen = [fault("host_freeze", "h1", at_s=20.5, for_s=20)]
+    starved = [blind("h1", 20.5, 20), fault("straggler", "h1", at_s=20.5, factor=3, for_s=12)]
+    tables = {"job": FLAT | {"dp": 3}, "timing": STEPS}
+    look_alike([], frozen, starved, tables | {"duration_s": 31})
+    for own in (frozen, starved):
+        scenario = scene(*own, **tables, duration_s=60)
+        run = Run(scenario, play(scenario).observer.history)
+        made = (each.record for each in run.decisions)
+        assert [each.replicas for each in made if isinstance(each, SitOut)] == [(1,)]
+        assert not (run.judgements or run.plans) and len(run.steps[-1].members) == 3
+
+
+def beside_a_hang(monkeypatch, silent, has_priority, *more):
+    stall_agents(monkeypatch)
+    monkeypatch.setattr(Physics, "kernel_runs", lambda *_: True)
+    hear = Roster.hear
+
+    def hear_of_priority(roster, host, beat, *rest):
+        return hear(roster, host, replace(beat, has_priority=has_priority), *rest)
+
+    monkeypatch.setattr(Roster, "hear", hear_of_priority)
+    monkeypatch.setattr(Roster, "hear_again", lambda *_: False)
+    job = FLAT | {"dp": 4, "elastic": False, "coordinators": 1}
+    scenario = scene(
+        hang("h2", 20), silent, *more, job=job, timing=REAL | {"step_s": 1.0}, duration_s=82
+    )
+    return seen_by_agents(scenario)
+
+
+@pytest.mark.parametrize("more", [[], [fault("coord_crash", "c0", at_s=37, for_s=1)]])
+def test_a_host_that_freezes_beside_a_hang_is_named_if_no_load_could_silence_it(monkeypatch, more):
+    _, (verdicts, _) = beside_a_hang(monkeypatch, fault("host_freeze", "h3", at_s=22), True, *more)
+    assert {host for _, *hosts in verdicts for host in hosts} == {"h2", "h3"}
+
+
+def test_but_not_one_whose_ranks_trained_on_after_its_agents_were_stopped(monkeypatch):
+    _, (verdicts, _) = beside_a_hang(monkeypatch, blind("h3", 10, 300), True)
+    assert verdicts == [("attributed", "h2")]
+
+
+def test_with_no_priority_it_looks_like_a_starved_agent_and_is_not_named(monkeypatch):
+    frozen = beside_a_hang(monkeypatch, fault("host_freeze", "h3", at_s=22), False)
+    monkeypatch.undo()
+    assert frozen == beside_a_hang(monkeypatch, blind("h3", 22, 300), False)
+    assert frozen[1][0] == [("attributed", "h2")]
 
 
 def test_coordinators_that_return_after_two_hosts_were_suspended_name_nobody(monkeypatch):

@@ -9,7 +9,7 @@ from math import inf
 
 from firstfault.attribution.bundle import Silence
 from firstfault.attribution.case import Case, name_hosts, name_op, name_ranks, outcome_for
-from firstfault.attribution.controls import has_run
+from firstfault.attribution.controls import UNEVEN_FACTOR, has_run
 from firstfault.attribution.elimination import are_unseen, owed_out_of_sight, paths_are_open
 from firstfault.attribution.graph import Node
 from firstfault.attribution.results import Draft, Lead, Need, Results
@@ -51,7 +51,7 @@ def unseen_hosts(case: Case, circle: int) -> Results:
         overdue = []
     if not overdue or not paths_are_open(case, hosts):
         yield Need(ages=askers[:3])
-        lasted_s = max(map(facts.lasted_s, waiters))
+        lasted_s = max(_lasted_s(case, waiter) for waiter in waiters)
         yield Lead(hosts, "all waiting ends there, and its agent is not heard", lasted_s=lasted_s)
         return
     first, unheard = overdue[0], name_hosts(hosts)
@@ -221,12 +221,24 @@ def _has_waited_out(case: Case, waiter: Position, ends: Sequence[int]) -> bool:
     pauses_s = (_paused_s(each, facts.topology.replica(each.rank) in ours) for each in peers)
     paused_s = max(pauses_s, default=0.0) - _paused_s(waiter, with_waits=True)
     excused_s = waiter.allowed_s + max(0.0, paused_s - waiter.usual_s)
-    # They meet this often. A sound host can take twice as long over it, and still be working.
-    round_s = waiter.apart_s - waiter.still_s + waiter.usual_s
     apart_s = max(waiter.still_s, waiter.apart_s) - excused_s
-    if apart_s < SETTLED_FACTOR * round_s + timing.settle_s:
-        return False
+    factor = SETTLED_FACTOR if case.timed_out else UNEVEN_FACTOR
+    if apart_s < factor * _round_s(waiter) + timing.settle_s:
+        return False  # a sound host can take so long, and nobody sees that it works
     return waiter.still_s - excused_s >= limit_s or apart_s >= max(limit_s, UNSEEN_DEADLINE_S)
+
+
+def _round_s(waiter: Position) -> float:
+    """How often it meets those that it waits for."""
+    return waiter.apart_s - waiter.still_s + waiter.usual_s
+
+
+def _lasted_s(case: Case, waiter: Position) -> float:
+    """Its stall, on a clock by which a host that has yet to miss a whole round is not due."""
+    due_s = SETTLED_FACTOR * _round_s(waiter) + case.facts.timing.settle_s
+    early_s = max(0.0, due_s - max(waiter.still_s, waiter.apart_s))
+    lasted_s = case.facts.lasted_s(waiter)
+    return max(0.0, min(lasted_s, MAX_STALL_LIMIT_S - early_s)) if early_s else lasted_s
 
 
 def _paused_s(position: Position, with_waits: bool) -> float:
