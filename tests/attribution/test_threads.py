@@ -18,7 +18,18 @@ def test_a_rank_whose_peers_wait_in_another_thread_is_not_the_odd_one(in_thread,
         positions = (replace(shot.positions[0], in_thread=in_thread),)
         scene.events[-1] = replace(event, snapshot=replace(shot, positions=positions))
     verdict = scene.verdict()
-    assert (verdict.outcome == "attributed") == convicts and "h1" in verdict.hosts
+    assert verdict.hosts == ("h1",) * convicts
+    assert convicts or (verdict.outcome, len(verdict.leads)) == ("unattributed", 6)
+
+
+def test_such_a_wait_gets_the_jobs_own_time_out_since_the_peers_thread_may_only_be_slow():
+    scene = Scene(timeout_s=600)
+    for rank in range(6):
+        shot = (event := scene.report(rank, SAVING if rank else TRAINING, still_s=51)).snapshot
+        positions = (replace(shot.positions[0], in_thread=bool(rank)),)
+        scene.events[-1] = replace(event, snapshot=replace(shot, positions=positions))
+    (finding,) = scene.verdict().findings
+    assert (finding.hosts, finding.trouble, finding.may_resume) == ((), "blocked", True)
 
 
 @pytest.mark.parametrize(

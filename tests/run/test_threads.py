@@ -82,10 +82,34 @@ def test_it_is_marked_as_a_threads(run, tmp_path):
     assert run("--nproc-per-node=2", script(tmp_path, text)).wait() == 0
 
 
-@pytest.mark.xfail(strict=True, reason="nothing shows that the script does not depend on it")
-def test_the_wait_of_a_saving_thread_of_the_scripts_own_is_not_the_ranks(run, tmp_path):
-    text = PRELUDE + "OWN = True" + BESIDE + THEN["works"] + "saved.result()"
-    assert run("--nproc-per-node=2", script(tmp_path, text)).wait() == 0
+# Rank 0's own thread waits in a save that rank 1 has yet to enter, and rank 1 goes on to a sum.
+CROSSED = """
+import queue, threading
+dist.init_process_group("gloo")
+saving, saved = dist.new_group(), queue.SimpleQueue()
+dist.barrier()
+dist.all_reduce(torch.ones(1))
+
+def save():
+    time.sleep(600 * RANK)
+    saved.put(dist.barrier(group=saving))
+
+if RANK == 0 or CULPRIT == 0:
+    threading.Thread(target=save, daemon=True).start()
+if RANK == 0:
+    (queue.SimpleQueue() if CULPRIT == 0 else saved).get()
+dist.all_reduce(torch.ones(1))
+"""
+
+
+@pytest.mark.parametrize("culprit", [0, 1])
+def test_a_hang_beside_a_saving_thread_or_a_wait_for_it_gives_only_leads(run, tmp_path, culprit):
+    """Rank 0 hangs while rank 1's save is only slow, or rightly waits for one that rank 1 skips."""
+    text = f"{PRELUDE}CULPRIT = {culprit}{CROSSED}"
+    job = run("--local-hosts=2", "--collective-timeout=10", script(tmp_path, text))
+    assert job.wait() == 1
+    (verdict,) = job.told("Verdict")
+    assert "unattributed: ranks 0, 1 on node0, node1 wait on each other, and rank 0" in verdict
 
 
 def test_a_script_that_trains_in_a_thread_is_seen_to_wait(run, tmp_path):

@@ -13,7 +13,7 @@ from firstfault.attribution.case import Case, name_hosts, name_ranks, outcome_fo
 from firstfault.attribution.graph import Node
 from firstfault.attribution.recurrence import unless_recurring
 from firstfault.attribution.results import NOBODY, Draft, Lead, Need, Results
-from firstfault.attribution.verdict import Proof
+from firstfault.attribution.verdict import FIRST_PROVISIONAL_RULES, Proof
 from firstfault.evidence.positions import Position
 
 
@@ -68,13 +68,33 @@ def cycles(case: Case, circle: int) -> Results:
         yield Need(ages=hosts)
         yield Lead((), "ranks wait on each other", hosts, lasted_s)
         return
+    has_a_thread = any(waiter.in_thread for waiter in waiters)
+    if has_a_thread and facts.bundle.rules_version >= FIRST_PROVISIONAL_RULES:
+        yield _through_a_thread(case, waiters)
+        return
     outnumbered = [w for n in cycle if len(n.waiters) < len(n.blockers) for w in n.waiters]
-    decided = len(facts.hosts(waiter.rank for waiter in outnumbered)) == 1
-    # Two threads keep no order. One may wait for a slow peer while the other has hung.
-    decided &= not any(waiter.in_thread for waiter in waiters)
+    decided = len(facts.hosts(waiter.rank for waiter in outnumbered)) == 1 and not has_a_thread
     named = outnumbered if decided else waiters
     draft = _draft(case, "wait_cycle", "entered operations out of order", named, cycle, decided)
     yield from _draft_unless_recurring(case, draft, named)
+
+
+def _through_a_thread(case: Case, waiters: Sequence[Position]) -> Draft:
+    """Two threads keep no order, so this may be no cycle: a peer's thread may only be slow."""
+    ranks = tuple(sorted(waiter.rank for waiter in waiters))
+    shown = {waiter.in_thread: waiter for waiter in reversed(waiters)}
+    return Draft(
+        rule="blocked",
+        trouble="blocked",
+        outcome="unattributed",
+        summary=f"{name_ranks(ranks)} on {name_hosts(case.facts.hosts(ranks))} wait on each "
+        f"other, and rank {shown[True].rank} does so in a second thread",
+        ranks=ranks,
+        proof=NOBODY,
+        links=[case.entered(waiter, "waits in") for waiter in shown.values()],
+        may_resume=case.facts.may_resume(waiters),
+        check="A main thread may have hung, or a peer's thread may be slow. Read their stacks.",
+    )
 
 
 def _draft_unless_recurring(case: Case, draft: Draft, odd: list[Position]) -> Results:
