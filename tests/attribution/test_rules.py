@@ -575,7 +575,6 @@ def test_nor_while_tcp_may_still_back_off_from_a_cut_that_began_the_wait(scene):
     assert scene.verdict(stalled_s=46.0).outcome == "unattributed"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells of that cut any more")
 def test_nor_if_that_cuts_verdict_has_closed_and_no_probe_remembers_it(scene):
     scene.others_wait_on_rank_2(still_s=90.0, probes={"h2": ("answered", 30.0)})
     assert scene.verdict(stalled_s=30.0) is None

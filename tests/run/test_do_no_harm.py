@@ -145,8 +145,7 @@ def test_a_hang_is_named_at_the_time_out_that_the_script_gave(start):
     assert "attributed node2:" in job.told("Verdict")[0]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a known issue")
-def test_so_is_one_in_a_python_that_imports_no_site(run, tmp_path):
+def test_a_python_that_imports_no_site_gets_no_name_and_is_told_why(run, tmp_path):
     text = f"import sys; sys.path.append({sysconfig.get_path('purelib')!r})" + textwrap.dedent("""
         import datetime, time, torch.distributed as dist
         dist.init_process_group("gloo")
@@ -157,8 +156,9 @@ def test_so_is_one_in_a_python_that_imports_no_site(run, tmp_path):
         """)
     job = run("--local-hosts=3", "--no-python", sys.executable, "-S", script(tmp_path, text))
 
-    job.wait()
-    assert "attributed node2:" in job.told("Verdict")[0]
+    assert job.wait() == 1
+    (verdict,) = job.told("Verdict")
+    assert verdict.split()[2] == "unattributed:" and "as under `python -S`" in job.output
 
 
 def test_a_rank_whose_workers_never_start_an_enqueued_operation_is_named(start):

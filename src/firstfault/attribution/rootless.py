@@ -7,7 +7,7 @@ from firstfault.attribution.case import MAX_AMBIGUOUS_HOSTS, Case, name_hosts
 from firstfault.attribution.earlier import answers
 from firstfault.attribution.facts import TRAINING
 from firstfault.attribution.results import NOBODY, Draft, Lead, Need, Results
-from firstfault.attribution.verdict import FIRST_CLAIMING_RULES, Link
+from firstfault.attribution.verdict import FIRST_CLAIMING_RULES, FIRST_PROVISIONAL_RULES, Link
 from firstfault.job.spec import MAX_STALL_LIMIT_S
 
 MAX_ASKED_HOSTS = 128  # when more have not reported, their reports are merely late
@@ -25,26 +25,30 @@ def failed_job(case: Case) -> Results:
     is_answered = any(not each.hosts or facts.circles(each.hosts) for each in case.drafts)
     if not (failure := facts.bundle.failure) or is_answered:
         return
+    shown, found = facts.symptoms[:2], "and the evidence points at no host"
+    check = "No rank shows a fault of its own. Check their errors, and the network."
+    if _is_unwatched(case):
+        check = "No rank was seen to communicate, as under `python -S`. Try `firstfault analyze`."
     if sizes := next((e for e in facts.symptoms if e.kind == "size_mismatch"), None):
-        yield Draft(
-            rule="no_root",
-            outcome="unattributed",
-            summary=f"{failure}, after {sizes.host} received a tensor of an unexpected size",
-            trouble="raised",
-            proof=NOBODY,
-            links=[Link("record", sizes.host, sizes.text, (sizes.id,))],
-            check="Either side may be wrong. Compare the ranks' shapes, types and order of calls.",
-        )
-    else:
-        yield Draft(
-            rule="no_root",
-            outcome="unattributed",
-            summary=f"{failure}, and the evidence points at no host",
-            trouble="raised",
-            proof=NOBODY,
-            links=[Link("record", e.host, e.text, (e.id,)) for e in case.facts.symptoms[:2]],
-            check="No rank shows a fault of its own. Check their errors, and the network.",
-        )
+        shown, found = [sizes], f"after {sizes.host} received a tensor of an unexpected size"
+        check = "Either side may be wrong. Compare the ranks' shapes, types and order of calls."
+    yield Draft(
+        rule="no_root",
+        outcome="unattributed",
+        summary=f"{failure}, {found}",
+        trouble="raised",
+        proof=NOBODY,
+        links=[Link("record", e.host, e.text, (e.id,)) for e in shown],
+        check=check,
+    )
+
+
+def _is_unwatched(case: Case) -> bool:
+    """Whether ranks gave up a wait, though none has been seen in any operation."""
+    facts, seen = case.facts, list(filter(None, case.facts.unordered))
+    is_blank = not any(each.pending or each.done or each.enqueued for each in seen)
+    is_current = facts.bundle.rules_version >= FIRST_PROVISIONAL_RULES
+    return is_blank and is_current and any(each.state == "failed" for each in seen)
 
 
 def no_root(case: Case) -> Results:
@@ -95,14 +99,18 @@ def _awaits_a_repair(case: Case) -> bool:
 
 
 def _may_back_off(case: Case) -> bool:
-    """A host is back since the stall's count began, and TCP may yet try again."""
-    facts = case.facts
+    """A cut may have ended since the wait began, and TCP may yet try again.
+
+    Its verdict may have closed and its probes may have lapsed, so probes must rule it out.
+    """
+    facts, reach = case.facts, case.reach
     was_away = any(each.away and TRAINING in facts.circles(each.hosts) for each in facts.ruled)
     is_current = facts.bundle.rules_version > FIRST_CLAIMING_RULES
     is_over = rules_out_a_cut(facts.bundle.stalled_s, case.graph.longest_wait_s)
-    return (
-        bool(was_away or case.reach.recovering) and is_current and facts.job.elastic and not is_over
-    )
+    if is_over or not (is_current and facts.job.elastic):
+        return False
+    waiters = (node.waiters[0] for node in case.graph.nodes)
+    return bool(was_away or reach.recovering) or not all(map(reach.vouches_for, waiters))
 
 
 def overdue(case: Case) -> Iterator[Draft]:
