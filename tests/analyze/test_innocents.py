@@ -678,7 +678,25 @@ def test_a_culprit_that_left_no_trace_is_missed_and_no_other_is_blamed(tmp_path)
     assert judged(tmp_path, logs({2: dies("KeyError: 1")})) == ("attributed", (BROKEN,))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_a_waiter_that_soon_gives_up_with_no_word_of_its_wait_is_not_named(tmp_path):
     gave_up = ends_at("09:00:50", 1, *raised("RuntimeError: cannot go on", 2))
     assert judged(tmp_path, logs({1: gave_up}, lost_a_peer))[0] != "attributed"
+
+
+@pytest.mark.parametrize(("words", "code"), [("RuntimeError: cannot go on", 1), ("", -9)])
+@pytest.mark.parametrize("other", ["is late", "hangs", "came within its step"])
+def test_one_that_ends_within_two_steps_is_named_only_if_no_host_was_far_later(
+    tmp_path, other, words, code
+):
+    def loses_it(place, at="09:00:55"):
+        return ends_at(at, place, *reset(2 * place), *reset(2 * place + 1))
+
+    endings = {1: ends_at("09:00:50", 1, *raised(words, 2) * bool(words), code=code)}
+    endings |= {"is late": {2: loses_it(2, "09:03:30")}, "hangs": {2: []}}.get(other, {})
+    files = logs(endings, waited if other == "hangs" else loses_it)
+    verdict = analyze(saved(tmp_path, files)).verdict
+    if other == "came within its step":
+        assert (verdict.outcome, verdict.hosts) == ("attributed", (SOUND,))
+    else:
+        assert verdict.outcome == ("ambiguous" if other == "hangs" else "unattributed")
+        assert {lead.host for lead in verdict.leads[:2]} == {SOUND, BROKEN}
