@@ -125,8 +125,8 @@ def test_one_rank_that_stirs_ends_no_stall(job, then, before, other):
     assert set(said) == {"stalled"}
 
 
-def test_a_second_stir_counts_for_as_long_as_its_rank_does_unless_one_has_stopped(job):
-    for root, says in ("hung", ["stalled"]), ("stuck", ["training"]):
+def test_a_second_stir_is_quiet_for_as_long_as_its_rank_counts_unless_one_has_stopped(job):
+    for root, says in ("hung", ["stalled"]), ("stuck", ["quiet"]):
         job.run(5, *STEPS)
         for _ in range(2):
             job.run(5, "stuck", root, "stuck")
@@ -135,7 +135,6 @@ def test_a_second_stir_counts_for_as_long_as_its_rank_does_unless_one_has_stoppe
         assert job.run(2, "stuck", root, "stuck")[-1] == "stalled"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_stuck_ranks_that_stir_twice_and_tell_no_steps_are_not_training(job):
     job.run(5, *STEPS)
     for _ in range(2):
@@ -159,12 +158,12 @@ def test_a_hung_ranks_agent_that_restarts_ends_no_stall(job):
 
 def test_passes_that_are_long_operations_are_no_stall_once_any_host_is_used_to_them(job):
     job.run(5, *STUCK)
-    job.run(0.6, "moves", "moves", "stuck")
+    job.run(0.6, "moves", "moves", "moves")
     job.run(7, "waits", "stuck", "stuck")
-    job.run(0.6, "moves", "moves", "stuck")
+    job.run(0.6, "moves", "moves", "moves")
     for _ in range(3):
         assert job.run(7, "waits", "stuck", "stuck") == ["training"]
-        job.run(0.1, "moves", "moves", "stuck")
+        job.run(0.1, "moves", "moves", "moves")
 
 
 @pytest.mark.parametrize(

@@ -12,6 +12,9 @@ as long as it is used to waiting. That alone is not believed in three cases:
 | A rank has stopped outside any operation, and the rest do not go on | Stalled |
 | A host that trains is not heard, and the rest do not go on | It cannot tell |
 
+A later stir in that stall may be the start of a long operation, or only a stir. While some host has
+stood since before the first, no round has finished, so the job is *quiet*.
+
 News of a step outlasts a short silence. If it has not lapsed when a host is heard again, and that
 host says that it moves, the news stands until the new run can tell.
 
@@ -40,6 +43,7 @@ class Outlook:
         # When a host last said that: none of its ranks moves; one has stopped outside any
         # operation; one works; one works with leave, as it loads or in a declared section.
         self._stuck_at_s = self._stopped_at_s = self._worked_at_s = self._excused_at_s = -inf
+        self._left_behind_at_s = -inf  # one was stuck, and had been since before the first stir
 
     def hear(self, host: str, beat: Heartbeat, now_s: float) -> None:
         """After `Motion.hear`."""
@@ -72,6 +76,9 @@ class Outlook:
                     self._excused_at_s = now_s
         if is_stuck:
             self._stuck_at_s = now_s
+            moved_at_s = now_s - min((duty.least_still_s for duty in duties), default=0.0)
+            if moved_at_s + self._roster.timing.settle_s < self._stirred_at_s < inf:
+                self._left_behind_at_s = now_s
 
     def is_moving(self, now_s: float) -> bool | None:
         """None if it has not heard enough to tell."""
@@ -96,7 +103,12 @@ class Outlook:
 
     def quiet_s(self) -> float:
         """As of the latest heartbeat, since ranks may have moved unheard after it."""
-        return self._motion.quiet_s(self._roster.timing, self._told_at_s)
+        motion, at_s = self._motion, self._told_at_s
+        if quiet_s := motion.quiet_s(self._roster.timing, at_s):
+            return quiet_s
+        is_at_work = self._has_just_stepped(at_s) or self._is_fresh(self._excused_at_s, at_s)
+        is_unproved = self._is_fresh(self._left_behind_at_s, at_s) and not self._goes_on(at_s)
+        return max(0.0, at_s - motion.moved_at_s) if is_unproved and not is_at_work else 0.0
 
     def _has_just_stepped(self, now_s: float) -> bool:
         return self._motion.has_just_stepped(now_s) or now_s <= self._stands_until_s
