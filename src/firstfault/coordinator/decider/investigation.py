@@ -80,6 +80,8 @@ class Investigation:
         self._explained_at_s = now_s if case and earlier.still_holds(case) else self._explained_at_s
         self._troubled = [hosts for hosts, _ in case.open_ends()] if case else []
         self._clocks.look(case, partial(self._roster.all_moved_at_s, now_s=now_s), now_s)
+        if case and being_checked(self._state, self._roster, now_s):
+            self._clocks.answer(())  # the job is starting, and a check has a time-out of its own
         unseen = self._unseen(case, unheard_s, now_s)
         returning = returns.candidates(self._state, self._roster, now_s)
         vouchers = witnesses(self._state, self._roster, now_s)[0] if returning else []
