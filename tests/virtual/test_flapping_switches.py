@@ -2,7 +2,7 @@
 
 import pytest
 
-from firstfault.records import Note, SitOut
+from firstfault.records import Lasted, Note, SitOut
 from firstfault.recovery.laggards import SHARED
 from firstfault.sim.checker.run import Run
 from firstfault.sim.virtual.run import run
@@ -75,3 +75,19 @@ def test_a_rack_that_keeps_dropping_out_has_no_flaky_host(kind, options):
 )
 def test_one_host_of_it_that_does_so_alone_is_named(kind, options):
     assert flaky(play(kind, ["h5"], **options)) == ["h5"]
+
+
+@pytest.mark.parametrize("is_shared", [True, False])
+def test_an_outage_is_known_to_be_shared_though_its_verdict_came_before_the_spare_was_missed(
+    is_shared,
+):
+    """Its plan waits, and by then the spare's short outage is forgotten."""
+    faults = [fault("host_freeze", "h1", at_s=5.0)]
+    faults += [fault("host_freeze", "spare0", id="too", at_s=5.0, for_s=8)] * is_shared
+    job = {"tp": 1, "pp": 1, "dp": 4, "elastic": False}
+    scenario = scene(*faults, job=job, timing=REAL | {"step_s": 1.0}, duration_s=62)
+    played = Run(scenario, run(scenario))
+    (lasted,) = (each.record for each in played.decisions if isinstance(each.record, Lasted))
+    assert played.judgements[0].verdict.provisional and not played.plans
+    assert lasted.accompanied == ("h1",) * is_shared
+    assert played.state.hosts.outages.latest["h1"].is_shared == is_shared

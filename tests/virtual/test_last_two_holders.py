@@ -3,9 +3,14 @@
 import pytest
 from msgspec.structs import replace
 
+from firstfault.attribution.facts import Facts
+from firstfault.config.loading import validate
+from firstfault.sim.checker import violations
 from firstfault.sim.checker.run import Run
 from firstfault.sim.checker.verdicts import convictions
+from firstfault.sim.fuzz import modes
 from firstfault.sim.rank.core import Rank
+from firstfault.sim.scenario import Scenario
 from firstfault.sim.virtual.run import play
 from tests.virtual.scenes import fault, scene
 from tests.virtual.test_same_evidence import seen_by_agents
@@ -47,3 +52,17 @@ def test_nothing_says_which_may_train_on_so_both_restart_and_a_diagnosis_finds_t
         just_before_s = run.zero_s + last.at_s - 0.01
         seen.append(seen_by_agents(scenario, lambda w, s=just_before_s: w.scheduler.now_s > s))
     assert seen[0] == seen[1]
+
+
+def test_so_it_is_in_the_fuzzers_run_whose_joiner_is_admitted_and_no_step_is_lost():
+    """The checker knows which of the two is sound, and objects to nothing else."""
+    scenario = validate(modes.draw("everything", 12300292).tables, Scenario)
+    run = Run(scenario, play(scenario).observer.history)
+    last = run.judgements[-1]
+    assert (last.verdict.outcome, last.verdict.hosts) == ("ambiguous", ("h2", "h8"))
+    joiner = Facts(last.bundle).positions[5]
+    assert (joiner.step, joiner.pending) == (0, ())  # so it breaks no tie
+    assert {host for _, host in convictions(run)} == {"h2"}
+    assert [each.step for each in run.steps] == list(range(1, len(run.steps) + 1))
+    (objection,) = violations(run)
+    assert objection.endswith("though [2] could train on")

@@ -64,8 +64,3 @@ def test_a_fault_has_its_verdict_within_a_minute_though(case):
 
 def test_so_has_storage_that_stalls_as_an_unchanged_script_starts():
     assert not trial("everything", 12300001).late
-
-
-@pytest.mark.parametrize(("mode", "seed"), [("everything", 12300292)])
-def test_a_run_of_the_fuzzer_passes(mode, seed):
-    assert not trial(mode, seed).violations

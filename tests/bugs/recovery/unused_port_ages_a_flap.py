@@ -39,7 +39,12 @@ def flap(s, control):
     s.say("the link is up")
     s.whole(30)
     time.sleep(3)
-    return s.named(), f"{rules(s)}; aside {s.aside()}; {s.brief()}"
+    # A flap of 6 s may get a provisional verdict, which must close with nothing held against it.
+    rulings, closed = s.records("Ruling"), s.records("Dismiss")
+    is_undone = len(rulings) == len(closed) and all(r["verdict"]["provisional"] for r in rulings)
+    acted = s.plans() or s.aside() or s.records("Lasted") or s.records("Close")
+    is_wrong = acted or not is_undone or set(s.named()) - {"h1"}
+    return is_wrong, f"{rules(s)}; aside {s.aside()}; {s.brief()}"
 
 
 def start(s, control):

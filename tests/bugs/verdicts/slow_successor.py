@@ -1,5 +1,5 @@
 """V18, P22, P11: long after a slow host was swapped, its sound successor turns slow. Nobody is named,
-and the first host, which is still slow, is released into the pool.
+and the first host's verdict is put down to the work, so that it counts towards no second origin.
 
 With --control a host in another place turns slow instead.
 """
@@ -17,10 +17,11 @@ def story(rig):
     named = rig.until(
         f"{second} is named", lambda: any(second in i["hosts"] for i in rig.incidents()), 60, False
     )
-    standing = rig.host("h1")["standing"]
+    closed, against = rig.incidents()[0]["closed"], rig.host("h1")["against"]
+    is_kept = closed == "confirmed" and any(each["incident"] == 1 for each in against)
     return (
-        not named or standing != "quarantined",
-        f"{second} named: {bool(named)}; h1 is {standing}",
+        not (named and is_kept),
+        f"{second} named: {bool(named)}; h1's verdict is {closed}, and against it: {against}",
     )
 
 
