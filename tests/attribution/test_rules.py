@@ -11,7 +11,7 @@ from firstfault.attribution.bundle import Ruled
 from firstfault.attribution.case import Case
 from firstfault.attribution.rules import attribute, examine
 from firstfault.attribution.stalls import past_stalls
-from firstfault.attribution.verdict import Failure, to_json
+from firstfault.attribution.verdict import Failure, Failure, to_json
 from firstfault.evidence.positions import Op, Outage, Pause, Position
 from firstfault.job.view import View
 from firstfault.recovery.sanctions import Sanctions, has_record
@@ -518,6 +518,20 @@ def test_a_bare_majority_in_a_new_operation_does_not_convict_one_in_its_usual(sc
     scene.report(0, dp(0, "broadcast")), scene.report(4, dp(0, "broadcast"))
     scene.report(2, dp(0), familiar=True)
     assert scene.answer() == ("ambiguous", "h0", "h2", "h4")
+
+
+@pytest.mark.parametrize(
+    ("before", "has_trained", "answer"),
+    [(["old"], False, "attributed"), (["old"], True, "ambiguous"), (["a", "b"], False, "unattributed")],
+)  # fmt: skip
+def test_a_rank_that_is_the_odd_one_on_each_new_host_does_not_fence_its_peers_for_ever(
+    scene, before, has_trained, answer
+):
+    """New processes have done no operation before."""
+    scene.report(0, dp(0)), scene.report(4, dp(0)), scene.report(2, dp(0, "broadcast"))
+    failures = (Failure(host, 2, bundles.MISMATCH, 8, 5, -1, False, False) for host in before)
+    earlier = (bundles.Precedent(n, x, True, has_trained) for n, x in enumerate(failures, 1))
+    assert scene.verdict(precedents=tuple(earlier)).outcome == answer
 
 
 @pytest.mark.parametrize(("state", "explained"), [("running", True), ("failed", False)])

@@ -48,8 +48,9 @@ def _is_in_doubt(case: Case, node: Node, usual: str) -> bool:
 
     A restart wipes that out, so it also serves if the odd one has already been found so.
     """
-    odd = case.facts.hosts(w.rank for w in node.waiters if w.pending[0].name != usual)
-    if len(odd) == 1 and has_disagreed(case.facts.bundle, odd[0]):
+    ranks = [w.rank for w in node.waiters if w.pending[0].name != usual]
+    odd = case.facts.hosts(ranks)
+    if len(odd) == 1 and has_disagreed(case.facts.bundle, odd[0], ranks[0]):
         return False
     most = [w for w in node.waiters if w.pending[0].name == usual]
     is_usual = node.op.seq > 1 if case.facts.bundle.final else any(each.familiar for each in most)

@@ -214,7 +214,7 @@ def _is_outvoted(odd: Position, evidence: Evidence) -> bool:
     members = filter(None, map(evidence.position, channels.members(own.channel)))
     others = [each for each in members if is_in(each, own) and each.pending[0].name != own.name]
     is_usual = own.seq > 1 if evidence.bundle.final else any(each.familiar for each in others)
-    is_usual = is_usual or has_disagreed(evidence.bundle, host)
+    is_usual = is_usual or has_disagreed(evidence.bundle, host, odd.rank)
     return len(others) > 2 or is_usual or all(evidence.host(each.rank) == host for each in others)
 
 
