@@ -11,7 +11,7 @@ from firstfault.attribution.bundle import Ruled
 from firstfault.attribution.case import Case
 from firstfault.attribution.rules import attribute, examine
 from firstfault.attribution.stalls import past_stalls
-from firstfault.attribution.verdict import Failure, Failure, to_json
+from firstfault.attribution.verdict import Failure, to_json
 from firstfault.evidence.positions import Op, Outage, Pause, Position
 from firstfault.job.view import View
 from firstfault.recovery.sanctions import Sanctions, has_record

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from firstfault import records
 from firstfault.effects import Send
 from firstfault.evidence.batch import seal
+from firstfault.evidence.positions import Op
 from tests.attribution.scene import dp
 from tests.decider.site import Site
 
@@ -88,12 +89,13 @@ def test_nor_does_one_that_becomes_ready_during_the_cut(how):
 
 
 @pytest.mark.parametrize("elastic", [True, False])
-def test_a_job_that_waits_for_a_health_check_is_not_given_up_on(elastic):
+@pytest.mark.parametrize("op", [dp(0), Op("dp@0:3:1", 1, "all_reduce")], ids=["", "waits for it"])
+def test_a_job_that_waits_for_a_health_check_is_not_given_up_on(elastic, op):
     site = Racks(pp=1, elastic=elastic)
     site.checked = {"h1"}
     site.wait(4)
     for host in sorted(site.state.places.keys() - site.checked):
-        site.report(host, dp(0), state="loading", still_s=2.0, step=0)
+        site.report(host, op, state="loading", still_s=2.0, step=0)
     site.wait(60)
     assert not site.state.incidents and not site.state.plans
     assert site.waiting_for == "the health check is still running on h1"

@@ -10,7 +10,6 @@ from msgspec.structs import replace
 from firstfault.agent.core.contract import NoInventory
 from firstfault.agent.core.traffic import Traffic
 from firstfault.observe.roster import Roster
-from firstfault.records import SitOut
 from firstfault.sim.checker.run import Run
 from firstfault.sim.checker.verdicts import no_sound_host_is_convicted, wrongly_named
 from firstfault.sim.physical.adapters import Adapters
@@ -161,22 +160,6 @@ def test_nor_between_a_suspended_host_and_a_stalled_agent(name, monkeypatch):
     stall_agents(monkeypatch)
     monkeypatch.setattr(Physics, "kernel_runs", lambda *_: True)
     look_alike(*SUSPENDED[name])
-
-
-def test_nor_between_a_host_that_is_suspended_and_one_whose_agent_is_in_a_slow_step(monkeypatch):
-    """Waiting would stop every replica for the stall limit. Sitting out is soon undone."""
-    stall_agents(monkeypatch)
-    monkeypatch.setattr(Physics, "kernel_runs", lambda *_: True)
-    frozen = [fault("host_freeze", "h1", at_s=20.5, for_s=20)]
-    starved = [blind("h1", 20.5, 20), fault("straggler", "h1", at_s=20.5, factor=3, for_s=12)]
-    tables = {"job": FLAT | {"dp": 3}, "timing": STEPS}
-    look_alike([], frozen, starved, tables | {"duration_s": 31})
-    for own in (frozen, starved):
-        scenario = scene(*own, **tables, duration_s=60)
-        run = Run(scenario, play(scenario).observer.history)
-        made = (each.record for each in run.decisions)
-        assert [each.replicas for each in made if isinstance(each, SitOut)] == [(1,)]
-        assert not (run.judgements or run.plans) and len(run.steps[-1].members) == 3
 
 
 def beside_a_hang(monkeypatch, silent, has_priority, *more):

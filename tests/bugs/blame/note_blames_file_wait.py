@@ -1,7 +1,7 @@
 """A host has a noted record, of a GPU that the job does not use. Later its rank waits 60 s for a file,
 and the verdict calls the host broken for that.
 
---early: the rank pauses for 49 s instead, and trains on. The early verdict is then never closed.
+--early: the rank pauses for 56 s instead, and trains on. Its held verdict is then never closed.
 --control: there is no record.
 """
 
@@ -24,8 +24,8 @@ def scenario(site, control):
     time.sleep(8)
     t, path = now(), site.root / "shard"
     if early:
-        site.order("h1", "sleep", s=48.9)
-        time.sleep(50)
+        site.order("h1", "sleep", s=56)
+        time.sleep(57)
     else:
         os.mkfifo(path)
         site.order("h1", "read", path=str(path))

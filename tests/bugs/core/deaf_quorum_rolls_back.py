@@ -8,6 +8,7 @@ goes on. The job trains and saves for 45 s. Then the network returns.
 --control: the network returns after 8 s.
 """
 
+import signal
 import sys
 import time
 
@@ -23,7 +24,7 @@ def scenario(s, control):
         n=1 if "--lone" in sys.argv else 3, dp=2, pp=1, spares=2, timeout=75, job="min_replicas = 2"
     ).up()
     s.need(until(lambda: s.records("Checkpointed"), 60), "no checkpoint")
-    s.order("h1", "await", path=str(s.root / "go"))
+    s.order("h1", "hang")
     s.need(until(lambda: "h1" in s.named(), 70), "no verdict")
     time.sleep(6)
     s.need(not s.plans(), "the plan was not held")
@@ -31,7 +32,7 @@ def scenario(s, control):
     s.cut("hosts", s.cs, s.hosts if "--spares-heard" in sys.argv else s.all_hosts, "mgmt")
     for c in s.cs if "--outage" in sys.argv else ():
         s.isolate("cs", [c], "mgmt")
-    (s.root / "go").touch()
+    s.signal(s.ranks("h1"), signal.SIGUSR1)
     s.need(s.whole(10), "the job did not resume")
     time.sleep(8 if control else 45)
     s.heal("cs")

@@ -1,13 +1,14 @@
 """A tiny training script, elastic or unchanged, whose weights are exact sums over the batches used.
 
 It journals each step into ROOT/journal, and obeys ROOT/ctl/{HOST,rankN,all}, which stand for
-faults and pauses: {"do": "sleep"|"await"|"slow"|"raise"|"die"|"exit"|"mismatch", "when": "step"|"between"|...}.
+faults and pauses: {"do": "sleep"|"await"|"hang"|"slow"|"raise"|"die"|"exit"|"mismatch", "when": "step"|"between"|...}.
 An order holds for processes that were running when it was given, or with "new" for any.
 """
 
 import gc
 import json
 import os
+import signal
 import sys
 import time
 
@@ -52,6 +53,9 @@ def obey(when, n=None):
         elif order["do"] == "await":
             while not os.path.exists(order["path"]):
                 time.sleep(0.05)
+        elif order["do"] == "hang":  # until it is woken, and with no sign of waiting
+            signal.signal(signal.SIGUSR1, lambda *_: None)
+            signal.pause()
         elif order["do"] == "raise":
             raise ValueError(order["text"])
         elif order["do"] == "die":

@@ -7,13 +7,13 @@ With --full, an operator restarts the job instead, another rank meets the error 
 whole job is held. --control: the three errors differ.
 
 With --hang, two spares each hang in their first pass, with training between. The second is taken
-for the job's own hang, so the first leaves quarantine. Its control has them hang once they train.
+for the job's own hang, which clears the first. Its control has them hang once they train.
 """
 
 import signal
 import sys
 
-from kit import main, now, until  # isort: skip
+from kit import main, now, rules, until  # isort: skip
 
 
 def hangs(s, control):
@@ -27,10 +27,13 @@ def hangs(s, control):
         s.need(not control or s.whole(60), "the job is not whole")
         hung.append(s.holders()[1])
         s.order(hung[-1], "sleep", s=1e5, new=True)
+        s.need(until(lambda t=began: s.journal("obeyed", t), 60, 0.05), "it did not hang")
+        s.signal(s.ranks(hung[-1]), signal.SIGSTOP)  # a sleep would have the warm-up's allowance
         s.need(until(lambda t=began: s.plans(t)[1:], 120, 0.02), "the hang got no plan")
         s.unorder(hung[-1])
         s.need(s.whole(60), "the job is not whole")
-    return set(hung) != s.aside().keys(), f"{hung} hung; aside {s.aside()}; {s.brief()}"
+    found = [each for each in rules(s) if each[0] != "fatal_record"]
+    return found != [("hang", "attributed", [host]) for host in hung], f"{hung} hung; {found}"
 
 
 def scenario(s, control):
