@@ -55,7 +55,7 @@ def test_one_that_ends_the_phases_is_refused_too(job):
 
 
 def test_one_that_only_goes_to_a_log_stops_nothing(job):
-    done = played(job, SCORE, "print(before)")
+    done = played(job, SCORE, "if job.leads: print(before)")
     assert rates(done) == [0.01] and "with another `before`" in done.output
 
 
@@ -68,3 +68,8 @@ def test_nor_does_a_time_a_replicas_own_number_or_one_that_is_not_read_again(job
 def test_nor_a_time_in_a_job_of_one_replica(job):
     opening = "began = time.perf_counter(), time.time_ns(), int(time.time()), time.monotonic()"
     assert rates(played(job, opening, f"print(began); {HALVE}")) == [0.005]
+
+
+def test_one_that_would_have_ended_the_phases_is_refused(job):
+    done = played(job, SCORE, "if before - model.bias.item() > 0.15: break")
+    assert done.status == 1 and "`before`" in done.output

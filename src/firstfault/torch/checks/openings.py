@@ -1,7 +1,7 @@
 """The numbers that a phase's opening lines have worked out, and that the lines after its loop read.
 
 A new process works them out from later weights, as with a score. That is harmless in a log. So it
-is refused only once those lines have changed the state or left the phases, and only if no twin has
+is refused only once those lines have changed the state or could end the phases, and no twin has
 the first numbers. Like the seal, this never decides what is trained.
 """
 
@@ -18,6 +18,7 @@ from firstfault.torch.loop.course import Course
 from firstfault.torch.refusal import RefusalError
 from firstfault.torch.state import liveness, parts, trails
 
+_ENDINGS = "stop", "exit", "SystemExit"
 _CLOCKS = time.time, time.monotonic, time.perf_counter, time.process_time
 
 
@@ -28,6 +29,7 @@ class Openings:
         self._began: list[float] = []  # by each clock. Empty outside a phase
         self._item: list[object] = []
         self._has_joined = False
+        self._may_end = False  # the lines after this loop have a way out of the phases
         self._lacked: list[str] = []
         self._at_end = b""
 
@@ -38,6 +40,7 @@ class Openings:
     def enter(self, course: Course, is_joining: bool) -> None:
         """Just after the seal has."""
         self._seal.opened, self._has_joined = dict(islice(self._found(), MAX_NAMES)), is_joining
+        self._may_end = any(_may_leave(each.f_code, each.f_lasti) for each in parts.frames())
         if course.opened_loop != course.loop and not is_joining:
             apart = {name: each for name, each in course.opened_with.items() if not each}
             course.opened_with, course.opened_loop = self._seal.opened | apart, course.loop
@@ -56,10 +59,10 @@ class Openings:
 
     def close(self, ends_the_phases: bool = False) -> None:
         names, self._lacked, self._began = self._lacked, [], []
-        if names and (ends_the_phases or self._at_end != self._digest()):
+        if names and (ends_the_phases or self._may_end or self._at_end != self._digest()):
             raise RefusalError(
                 f"this process has worked out {listed(names)} from later weights than the job did, "
-                "and the lines after the loop read that, and have changed what is trained; keep "
+                "and the lines after the loop read that, and can change what is trained; keep "
                 "each in a firstfault.torch.Counts at the end of job.track(), and run the job "
                 f"again. If training does not depend on it, {self._seal.paste(names)}"
             )
@@ -91,11 +94,32 @@ def _is_read_later(name: str) -> bool:
     return any(variable in _read_after(code, at) for code, at in own)
 
 
+def _end_of_loop(code: CodeType, at: int) -> int:
+    """Of the `for` or the call that is running."""
+    running = (each for each in dis.get_instructions(code) if each.offset == at)
+    return next((each.argval for each in running if each.opname == "FOR_ITER"), at)
+
+
+@cache
+def _may_leave(code: CodeType, at: int) -> bool:
+    """Whether the lines after that could leave the `for` around it, as by a `break`."""
+    steps, start = list(dis.get_instructions(code)), _end_of_loop(code, at)
+    around = (s.argval for s in steps if s.opname == "FOR_ITER" and s.offset < at < s.argval)
+    end = min(around, default=0)
+    return any(
+        each.opname.startswith("RETURN_")
+        or (each.opcode in dis.hasjrel and each.argval >= end)
+        or (each.opcode in dis.hasname and each.argval in _ENDINGS)
+        for each in steps
+        if start <= each.offset < end
+    )
+
+
 @cache
 def _read_after(code: CodeType, at: int) -> set[str]:
-    """After the `for` or the call that is running, but not if it is set again first."""
+    """After the loop, but not if it is set again first."""
     steps = [each for each in dis.get_instructions(code) if each.offset >= at]
-    end = steps[0].argval if steps and steps[0].opname == "FOR_ITER" else at
+    end = _end_of_loop(code, at)
     found = liveness.read_within(code)
     is_set: dict[str, bool] = {}  # by the first instruction that names it
     for each in steps:
