@@ -47,6 +47,7 @@ from firstfault.recovery.supplies import Supplies
 from firstfault.wire.messages import Duty
 
 ROUND_EVERY_S = 1.5  # at most; of quicker steps, only some are looked at
+ROUND_S_PER_HOST = ROUND_EVERY_S / 8192  # likewise, so that rounds take a fixed share of a core
 # A large job is timed in blocks of replicas, so that a fault's record never waits for all of it.
 BLOCK_HOSTS, MIN_BLOCK_REPLICAS = 1024, 64
 STEPS_UNTIMED = 2  # after a replica has healed, since it runs no passes in the step that it joins
@@ -167,7 +168,8 @@ class Laggards:
             )
         if self._next is None and roster.step > self._round[0]:
             self._next = roster.step, now_s
-        if self._next is None or now_s - self._round[1] < ROUND_EVERY_S * timing.slack:
+        every_s = max(ROUND_EVERY_S, ROUND_S_PER_HOST * len(self._state.places))
+        if self._next is None or now_s - self._round[1] < every_s:
             return
         if now_s - self._next[1] >= BEATS_TO_HEAR_ALL * timing.heartbeat_s:
             step, self._next = self._next[0], None
