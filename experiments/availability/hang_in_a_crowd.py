@@ -104,7 +104,7 @@ class Node:
 
     def _take(self, data: bytes) -> None:
         core, now = self._core, self.now()
-        for host, beat in core.decider.sift(decode(data), now):
+        for host, beat in decode(data):
             if effects := core.on_host(host, beat, now):
                 self._carry_out(effects)
         core.decider.has_read_to(self._beats * BEAT_GAP_S + IDLE_ROUND_S)

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from firstfault.agent.core.contract import Spool
-from firstfault.wire.messages import Ask
+from firstfault.wire.messages import LONG_STILL_S, Ask
 from tests.agent.driver import JOB, PEER_CLOSED, PORT_DOWN, Driver
 
 LARGE = replace(JOB, dp=16_000, hosts=tuple(f"h{n}" for n in range(16_000)))
@@ -62,3 +62,15 @@ def test_heartbeats_keep_their_calm_number_only_while_nothing_but_counters_chang
     driver.wait(1.0)
     assert driver.beat.calm > first
     assert stalled().beat.calm == 0
+
+
+def test_a_host_that_only_goes_on_waiting_keeps_its_number_until_that_has_lasted_long():
+    driver = stalled()
+    first, waited_s = driver.beat.still, driver.beat.duties[0].most_still_s
+    driver.wait(10.0)
+    assert driver.beat.still == first > 0 and driver.beat.duties[0].most_still_s > waited_s + 9
+    driver.wait(LONG_STILL_S)
+    assert (later := driver.beat.still) > first
+    driver.block(0, pending=())
+    driver.wait(5.0)
+    assert driver.beat.still > later

@@ -1,17 +1,15 @@
 """What a decider makes of an agent whose folder has served another ledger."""
 
-from types import SimpleNamespace
-
 import pytest
 from msgspec.structs import replace
 
 from firstfault import records
 from firstfault.agent.core.contract import Memory, Spool
-from firstfault.coordinator.decider.calm import Calm
 from firstfault.coordinator.decider.core import Decider
 from firstfault.effects import Now
 from firstfault.wire.messages import Duty, Heartbeat
 from tests.agent.driver import JOB, Driver
+from tests.decider.repeating import Repeating
 
 OURS, THEIRS = 7, 8
 BEGIN = records.encode(records.Entry(record=records.Begin(JOB), by="c0", wall_ns=OURS))
@@ -57,9 +55,7 @@ def test_a_restarted_agent_says_how_many_records_it_remembers():
 
 
 def test_a_restarted_agent_that_remembers_the_latest_slot_is_still_seen_to_lack_its_orders():
-    roster = SimpleNamespace(
-        motion=SimpleNamespace(moving_at_s=0.0), timing=JOB.timing, hear_again=lambda *_: True
-    )
-    calm = Calm(roster, SimpleNamespace(hear_again=lambda *_: True))
-    told, restarted = (Heartbeat(1, 9, begun, 0, (), True, calm=1) for begun in (1, 0))
-    assert calm.sift([("h0", told)] * 5 + [("h1", restarted)], 9, 0.0)[2:] == [("h1", restarted)]
+    site = Repeating()
+    site.settle()
+    site.settle({"h5": replace(site.beat("h5"), begun=0, calm=2)})
+    assert [to for to, orders in site.told if orders.job] == ["h5"] * 8  # at each of its repeats

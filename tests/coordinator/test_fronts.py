@@ -3,7 +3,7 @@
 import asyncio
 import socket
 import time
-from contextlib import asynccontextmanager
+from contextlib import ExitStack, asynccontextmanager
 from itertools import pairwise
 
 import pytest
@@ -11,10 +11,11 @@ import uvloop
 
 from firstfault.config.cluster import Config
 from firstfault.config.loading import validate
+from firstfault.coordinator import front
 from firstfault.coordinator.front import HOSTS_FOR_ROUNDS, IDLE_ROUND_S, RUN_MESSAGES, Front
 from firstfault.coordinator.front_links import FrontLinks
 from firstfault.coordinator.machine import Machine
-from firstfault.wire.frames import frame
+from firstfault.wire.frames import VERSION, Hello, frame
 from firstfault.wire.limits import MAX_COORDINATOR_FRAME_BYTES, MAX_HOST_FRAME_BYTES
 from firstfault.wire.messages import Ask, Heartbeat
 from firstfault.wire.network import Network, bind
@@ -26,6 +27,10 @@ CONFIG = validate({"coordinator": [{"name": "c0"}]}, Config)
 BEAT = Heartbeat(7, 0, 0, 0, (), True)
 
 
+def untaken(repeats):
+    return list(zip(repeats.hosts, repeats.beats, strict=True))
+
+
 class Site:
     slow_s = 0.0
 
@@ -33,7 +38,7 @@ class Site:
         self.taken, self.told, self.closed, self.lost, self.links = [], [], [], [], []
         self.sock = bind(Address("127.0.0.1", 0))
         self.front = Front(CONFIG, "c0", Machine(), lambda: None)
-        self.fronts = FrontLinks(1, list, self.take, lambda: None, self.lost.append)
+        self.fronts = FrontLinks(1, untaken, self.take, lambda: None, self.lost.append)
 
     def take(self, host, message):
         if message == Heartbeat(13, 0, 0, 0, (), True):
@@ -166,5 +171,24 @@ def test_large_heartbeats_that_arrive_together_do_not_end_the_coordinator():
                 lambda: site.lost or (link.send(frame(BEAT)) and ("other", BEAT) in site.taken)
             )
             assert site.lost == []
+
+    uvloop.run(scenario())
+
+
+def test_a_front_that_works_in_rounds_accepts_all_that_wait_and_not_a_few_in_each(monkeypatch):
+    monkeypatch.setattr(front, "ROUND_S", 1.0)
+
+    async def scenario():
+        async with running() as site:
+            site.front._endpoint.hosts |= {f"other{n}": None for n in range(HOSTS_FOR_ROUNDS)}
+            with ExitStack() as stack:
+                for index in range(200):
+                    caller = stack.enter_context(socket.create_connection(site.sock.getsockname()))
+                    caller.sendall(
+                        frame(Hello(VERSION, "host", f"h{index}", VERSION)) + frame(BEAT)
+                    )
+                await until(
+                    lambda: len(site.taken) == 200
+                )  # a few in each round take over a minute
 
     uvloop.run(scenario())

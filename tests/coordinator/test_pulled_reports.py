@@ -3,9 +3,10 @@
 import pytest
 
 from firstfault.agent.core import pace
-from firstfault.coordinator.decider import calm, pull
+from firstfault.coordinator.decider import pull
 from firstfault.evidence.batch import Batch
 from firstfault.sim.virtual.ground import Cores
+from tests.virtual.behind import in_bulk
 from tests.virtual.scenes import fault, outcome_of, scene
 
 SAMPLE_HOSTS = 4
@@ -15,7 +16,8 @@ SAMPLE_HOSTS = 4
 def large_job(monkeypatch):
     monkeypatch.setattr(pace, "PUSHING_HOSTS", 0)
     monkeypatch.setattr(pull, "SAMPLE_HOSTS", SAMPLE_HOSTS)
-    monkeypatch.setattr(calm, "SAMPLED", 0)
+    with in_bulk():
+        yield
 
 
 def play(*faults, replicas, elastic=True):

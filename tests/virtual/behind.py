@@ -17,10 +17,13 @@ from random import Random
 from unittest.mock import patch
 from zlib import crc32
 
+from firstfault.coordinator import backlog
 from firstfault.coordinator.agenda import is_routine
 from firstfault.coordinator.backlog import Backlog
+from firstfault.coordinator.decider import repeats
 from firstfault.coordinator.front import IDLE_ROUND_S
 from firstfault.evidence.batch import Batch
+from firstfault.observe.beats import decode
 from firstfault.sim.virtual import coordinator
 from firstfault.sim.virtual.coordinator import CoordinatorProcess
 from tests.virtual.starving import drawn, wrong_answers
@@ -29,6 +32,7 @@ RUNS_IN_A_PASS = 8
 BATCH_COST = (
     0.05  # of a heartbeat's, since the reports that a fault brings do not grow with the job
 )
+SAMPLE_EVERY_S = 0.1  # so that repeats are taken in bulk, though hosts are few
 RUNS_ON_THEIR_WAY = 1  # in the pipe, where a later heartbeat no longer replaces an earlier
 
 
@@ -67,21 +71,32 @@ def behind(pass_s, from_s=0.0, until_s=float("inf"), greeting_s=0.0):
             )
             while len(self._pipe) > RUNS_ON_THEIR_WAY * is_slow:
                 run = self._pipe.popleft()
-                for host, message in self.core.decider.sift(run.messages, now):
+                rest = self.core.decider.on_repeats(run.repeats, now)
+                cost += len(run.repeats.hosts) - len(rest)
+                for host, message in (*((h, decode(data)) for h, data in rest), *run.messages):
                     self._carry_out(self.core.on_host(host, message, now))
                     cost += BATCH_COST if isinstance(message, Batch) else 1.0
                 self.core.decider.has_read_to(run.read_to_s + IDLE_ROUND_S)
             self._carry_out(())
             self.after(self._pass_s * cost / hosts * is_slow or IDLE_ROUND_S / 2, self._read)
 
-    with patch.object(coordinator, "CoordinatorProcess", Behind):
+    with (
+        patch.object(coordinator, "CoordinatorProcess", Behind),
+        patch.object(backlog, "REPEATS_PER_MESSAGE", 1),
+        patch.multiple(repeats, FEW=0, SAMPLE_EVERY_S=SAMPLE_EVERY_S),
+    ):
         yield
+
+
+def in_bulk():
+    """They keep up, and take repeated heartbeats as those of a large job do."""
+    return behind(0.0, from_s=float("inf"))
 
 
 def trial(mode, seed):
     scenario, draw = drawn(mode, seed)[0], Random(seed)
     period_s = scenario.spec().timing.heartbeat_s
-    most_s = period_s * draw.choice((3, 6, 12))
+    most_s = period_s * draw.choice((0.2, 3, 6, 12))
     passes_s = {name: most_s * draw.uniform(0.3, 1.0) for name in scenario.coordinators}
     with behind(passes_s.__getitem__, greeting_s=draw.choice((0.0, 20 * period_s))):
         found = wrong_answers(scenario)

@@ -130,7 +130,6 @@ def test_it_is_named_if_no_load_could_have_silenced_its_stand_in(monkeypatch):
         "hear",
         lambda own, h, beat, *rest: hear(own, h, replace(beat, has_priority=True), *rest),
     )
-    monkeypatch.setattr(Roster, "hear_again", lambda *_: False)
     _, later = frozen_as_it_starts(monkeypatch, spares=4)
     assert [(each.outcome, len(each.hosts)) for each in later] == [("attributed", 1)]
 

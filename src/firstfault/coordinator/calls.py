@@ -11,6 +11,7 @@ from firstfault.report.live import Live
 from firstfault.store.status import StoreStatus
 from firstfault.wire.members import Members
 from firstfault.wire.messages import Heartbeat
+from firstfault.wire.repeats import Repeats
 from firstfault.wire.trust import Holders
 
 Outcome = Literal["done", "refused", "no_quorum"]
@@ -21,6 +22,7 @@ class FromHosts(Struct, frozen=True, array_like=True, gc=False, tag=True):
 
     messages: list[tuple[str, Heartbeat | Batch]]
     read_to_s: float  # on the machine's clock: all that arrived before this is now passed on; or 0
+    repeats: Repeats
 
 
 class FrontStatus(Struct, frozen=True, array_like=True, tag=True):

@@ -6,8 +6,8 @@ A front stores nothing and acknowledges nothing.
 
 Waking a process costs several times what a heartbeat does. So a front with many hosts works in
 *rounds*: it reads all its sockets, passes on what they held, and sleeps until the next. Only a
-message from the deciding process ends that sleep early. Each round says how far it has read, so
-that a heartbeat which is still in a queue here is not taken for a missed one.
+new connection, or a message from the deciding process, breaks that sleep. Each round says how far
+it has read, so that a heartbeat which is still in a queue here is not taken for a missed one.
 """
 
 import asyncio
@@ -76,7 +76,7 @@ class Front:
             if began_s - reported_at_s >= REPORT_GAP_S:
                 self._parent.send(frame(self._status(began_s)))
                 reported_at_s = began_s
-            await self._rest(parent, began_s)
+            await self._rest(sock, parent, began_s)
 
     def _status(self, now_s: float) -> FrontStatus:
         hosts, network = self._endpoint.hosts, self._endpoint.network
@@ -87,7 +87,7 @@ class Front:
             self._holders, self._compared_at_s = tuple(holders_of(trusts)), now_s
         return FrontStatus(len(hosts), network.refusals, self._holders)
 
-    async def _rest(self, parent: socket.socket, began_s: float) -> None:
+    async def _rest(self, sock: socket.socket, parent: socket.socket, began_s: float) -> None:
         if len(self._endpoint.hosts) < HOSTS_FOR_ROUNDS:
             self._round_is_due.clear()
             self._alarm.no_later_than(began_s + IDLE_ROUND_S)
@@ -95,9 +95,12 @@ class Front:
             return
         await asyncio.sleep(0)  # the event loop writes what has been sent
         # All fronts keep to the same times, so the deciding process wakes once for them all.
-        wait_s = (began_s // ROUND_S + 1) * ROUND_S - time.monotonic()
-        if wait_s > 0 and not self._agenda.busy:
-            select.select([parent], [] if self._parent.writable else [parent], [], wait_s)
+        until_s = (began_s // ROUND_S + 1) * ROUND_S
+        while (wait_s := until_s - time.monotonic()) > 0 and not self._agenda.busy:
+            writing = [] if self._parent.writable else [parent]
+            if select.select([parent, sock], writing, [], wait_s)[:2] != ([sock], []):
+                return
+            await asyncio.sleep(0)  # the event loop accepts only one connection in each turn
 
     def _on_host(self, host: str, message: FromHost | Trust) -> None:
         if isinstance(message, Trust):

@@ -7,7 +7,7 @@ only its hosts' latest heartbeats.
 
 import asyncio
 import socket
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 
 import msgspec
@@ -18,9 +18,11 @@ from firstfault.coordinator.core import FromHost
 from firstfault.coordinator.endpoint import refusal
 from firstfault.coordinator.front import IDLE_ROUND_S
 from firstfault.evidence.batch import Batch
+from firstfault.observe.beats import decode
 from firstfault.wire.frames import frame
 from firstfault.wire.members import Members
 from firstfault.wire.pipe import Pipe
+from firstfault.wire.repeats import Repeats
 
 MAX_WAITING_RUNS = 8  # of one front
 
@@ -28,19 +30,18 @@ MAX_WAITING_RUNS = 8  # of one front
 class FrontLinks:
     """`on_host` raises to refuse a message, which ends the host's connection.
 
-    `sift` sees each run of heartbeats first, and returns those for `on_host`. `on_taken` follows
-    each slice.
+    `on_repeats` returns those of them that are for `on_host`. `on_taken` follows each slice.
     """
 
     def __init__(
         self,
         count: int,
-        sift: Callable[[list[tuple[str, FromHost]]], list[tuple[str, FromHost]]],
+        on_repeats: Callable[[Repeats], list[tuple[str, bytes]]],
         on_host: Callable[[str, FromHost], None],
         on_taken: Callable[[], None],
         on_lost: Callable[[str], None],
     ) -> None:
-        self._sift, self._on_host, self._on_taken = sift, on_host, on_taken
+        self._on_repeats, self._on_host, self._on_taken = on_repeats, on_host, on_taken
         self._pipes = [
             Pipe(
                 FromHosts | FrontStatus,
@@ -92,7 +93,7 @@ class FrontLinks:
             self._statuses[index] = news
             return
         beats = [each for each in news.messages if not isinstance(each[1], Batch)]
-        self._agenda.add(partial(self._take_run, index, beats, news.read_to_s))
+        self._agenda.add(self._taking(index, news.repeats, beats, news.read_to_s))
         self._waiting_runs[index] += 1
         if self._waiting_runs[index] == MAX_WAITING_RUNS:
             self._pipes[index].hold()
@@ -102,9 +103,15 @@ class FrontLinks:
             elif isinstance(message, Batch):
                 self._take(index, host, message)
 
-    def _take_run(self, index: int, beats: list[tuple[str, FromHost]], read_to_s: float) -> None:
-        for host, beat in self._sift(beats):
+    def _taking(
+        self, index: int, repeats: Repeats, beats: list[tuple[str, FromHost]], read_to_s: float
+    ) -> Iterator[None]:
+        for host, data in self._on_repeats(repeats):
+            self._take(index, host, decode(data))
+            yield
+        for host, beat in beats:
             self._take(index, host, beat)
+            yield
         self._read_to_s[index] = max(self._read_to_s[index], read_to_s)
         self._waiting_runs[index] -= 1
         if self._waiting_runs[index] == MAX_WAITING_RUNS - 1:

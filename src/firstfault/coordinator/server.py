@@ -44,6 +44,7 @@ from firstfault.wire.messages import Ack
 from firstfault.wire.network import Network
 from firstfault.wire.peers import Peer
 from firstfault.wire.pipe import Pipe
+from firstfault.wire.repeats import Repeats
 from firstfault.wire.trust import holders_of, merged
 
 WATCH_GAP_S = 1.0
@@ -103,7 +104,7 @@ class Server:
         network = Network(Peer("coordinator", name), config.credentials, machine.gate)
         self._endpoint = Endpoint(network, config.names)
         self._fronts = FrontLinks(
-            len(me.urgent_ports), self._sift, self._on_host, self._on_taken, on_lost
+            len(me.urgent_ports), self._on_repeats, self._on_host, self._on_taken, on_lost
         )
         self._heard_a_host_s = machine.now().mono_s - HEARS_HOSTS_S
         self._alarm = Alarm(self._tick)
@@ -148,14 +149,16 @@ class Server:
         await gateway.open(sock)
         gateway.send(frame(self._grant))
 
-    def _sift(self, messages: list[tuple[str, FromHost]]) -> list[tuple[str, FromHost]]:
+    def _on_repeats(self, run: Repeats) -> list[tuple[str, bytes]]:
         now = self._machine.now()
-        self._heard_a_host_s = now.mono_s if messages else self._heard_a_host_s
-        return self._core.decider.sift(messages, now)
+        self._heard_a_host_s = now.mono_s if run.hosts else self._heard_a_host_s
+        return self._core.decider.on_repeats(run, now)
 
     def _on_host(self, host: str, message: FromHost) -> None:
         # The hot path. A heartbeat answers no caller and changes no grant.
-        if effects := self._core.on_host(host, message, self._machine.now()):
+        now = self._machine.now()
+        self._heard_a_host_s = self._heard_a_host_s if isinstance(message, Batch) else now.mono_s
+        if effects := self._core.on_host(host, message, now):
             self._perform(effects)
 
     def _on_taken(self) -> None:

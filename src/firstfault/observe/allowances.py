@@ -6,6 +6,7 @@ from firstfault.job.spec import MAX_STALL_LIMIT_S
 from firstfault.observe.observed import Suspect
 from firstfault.observe.recorded import Recorded
 from firstfault.observe.roster import Roster
+from firstfault.wire.messages import LONG_STILL_S
 
 MAX_LEADS = 16
 
@@ -14,11 +15,14 @@ def long_still(state: Recorded, roster: Roster, now_s: float) -> Iterator[Suspec
     """Hosts that have made no move for the stall limit, unless all that work with them are so."""
     still: dict[int | None, dict[str, float]] = {}  # by replica; None for all that train
     is_uneven = set[int | None]()
-    for host in state.places if state.running else ():
-        for duty in roster.beats[host].duties if roster.is_heard(host, now_s) else ():
+    standing = roster.beats.standing
+    allowed = (d for host in roster.long_still for d in standing[host].duties if d.moving)
+    for host in state.places if state.running and any(allowed) else ():
+        beats = roster.beats if host in roster.long_still else standing
+        for duty in beats[host].duties if roster.is_heard(host, now_s) else ():
             circle = None if state.view.trains(duty.replica) else duty.replica
             is_allowed = duty.moving and not duty.only_waits and duty.phase != "finished"
-            if not is_allowed or duty.most_still_s < MAX_STALL_LIMIT_S / 2:
+            if not is_allowed or duty.most_still_s < LONG_STILL_S:
                 is_uneven.add(circle)
             if is_allowed and circle is not None and duty.phase == "training":
                 is_uneven.add(circle)  # the others have gone on without it

@@ -26,9 +26,9 @@ A host that is out of the view is *apart* while a path that it would need is kno
 replica is not admitted, and that path is probed for as long.
 """
 
-from collections import Counter, OrderedDict, defaultdict
+from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Iterable, Iterator
-from itertools import chain, filterfalse, islice
+from itertools import chain, filterfalse, islice, repeat
 from math import inf
 from zlib import crc32
 
@@ -36,6 +36,7 @@ from firstfault.effects import Send
 from firstfault.evidence.positions import Probe
 from firstfault.observe.late_agents import ANY, LateAgents, Slack
 from firstfault.observe.polls import WITNESSES_NEEDED, Poll
+from firstfault.observe.probings import Probings
 from firstfault.observe.recorded import Recorded
 from firstfault.observe.roster import Roster
 from firstfault.observe.stuck_paths import StuckPaths
@@ -50,6 +51,8 @@ MAX_TRIES = 64  # hosts looked at for each witness
 STUCK_SETTLES = 2  # by then probes have found any cut, and TCP has tried four times or more
 STEPS_TO_SERVE = 2  # the first may have been decided before the host fell silent
 
+_Passed = dict[str, dict[str, Probe]]  # by target, and then by prober
+
 
 class Reach:
     def __init__(self, state: Recorded, roster: Roster) -> None:
@@ -61,7 +64,7 @@ class Reach:
         self._late, self._now_s = LateAgents(), 0.0
         self._slack = Slack()
         self._unplugged: dict[str, bool] = {}  # whether it has been out of the view since
-        self._probes: dict[str, tuple[Probe, ...]] = {}  # by prober
+        self._probes = Probings()
         self._unanswered: dict[str, tuple[str, ...]] = {}  # by the host that sends them
         self._asked: set[str] = set()  # targets, since the asks were last renewed
         self._renewed_at_s = -inf
@@ -94,10 +97,17 @@ class Reach:
             if host not in self._unheard:
                 self._heard_at_s.setdefault(host, now_s)
 
+    def expect_anew(self, hosts: list[str], now_s: float) -> None:
+        """Starts those clocks again."""
+        for host in filter(self._unheard.__contains__, hosts):
+            del self._unheard[host]
+        self.hear_again(hosts, now_s)
+
     def hear(self, host: str, beat: Heartbeat, now_s: float) -> bool:
         """Returns whether it tells of a host that cannot be reached."""
-        if not self.hear_again(host, now_s):
-            self._heard_at_s[host] = now_s
+        if self._heard_at_s.pop(host, inf) < self._in_time_from_s(now_s):
+            self._late.on_gap(host, 0.0, now_s)
+        self._heard_at_s[host] = now_s
         if self._unheard.pop(host, None) is not None:
             self._late.on_gap(host, now_s - self._asleep_since_s.pop(host, now_s), now_s)
             self._slack.on_false_alarm(self._roster.timing.heartbeat_s, now_s)
@@ -112,22 +122,23 @@ class Reach:
         if beat.stuck or self._stuck:
             self._stuck.hear(host, beat, now_s)
         is_news = bool(beat.unanswered or beat.stuck)
-        if beat.probes:
-            self._probes[host] = beat.probes
-            return is_news or any(probe.result == "silent" for probe in beat.probes)
-        if self._probes:
-            self._probes.pop(host, None)
-        return beat.unplugged or is_news
+        has_failed = self._probes.hear(host, beat.probes)
+        return is_news or (has_failed if beat.probes else beat.unplugged)
 
-    def hear_again(self, host: str, now_s: float) -> bool:
-        """For a heartbeat that is like the last. Returns False if the host had been missed."""
-        if (last_s := self._heard_at_s.get(host)) is None:
-            return False
-        if self._roster.read_s(now_s) - last_s > self._roster.timing.probe_timeout_s:
-            self._late.on_gap(host, 0.0, now_s)
-        self._heard_at_s[host] = now_s
-        self._heard_at_s.move_to_end(host)
-        return True
+    def hear_again(self, hosts: list[str], now_s: float) -> None:
+        """For heartbeats that are like their hosts' last, and in time."""
+        self._heard_at_s.update(zip(hosts, repeat(now_s)))
+        deque(map(self._heard_at_s.move_to_end, hosts), 0)
+
+    def late_among(self, hosts: list[str], now_s: float) -> list[int]:
+        """Where in this list those are that have been missed, or have left a gap."""
+        from_s = self._in_time_from_s(now_s)
+        heard_at_s = list(map(self._heard_at_s.get, hosts, repeat(-inf)))
+        is_any = min(heard_at_s) < from_s
+        return [at for at, at_s in enumerate(heard_at_s) if at_s < from_s] if is_any else []
+
+    def _in_time_from_s(self, now_s: float) -> float:
+        return self._roster.read_s(now_s) - self._roster.timing.probe_timeout_s
 
     def has_been_out_for_its_port(self, host: str) -> bool:
         """Whether one that is down now has been so ever since its replica last sat out."""
@@ -145,7 +156,7 @@ class Reach:
                 self._asleep_since_s[host] = heard_at_s
             self._unheard[host] = self._roster.step
             self._unanswered.pop(host, None)
-            self._probes.pop(host, None)
+            self._probes.hear(host, ())
             self._unplugged.pop(host, None)
             self._stuck.forget(host)
         self._now_s = now_s
@@ -155,7 +166,7 @@ class Reach:
             return []
         self._unplugged = {h: out or not self._trains(h) for h, out in self._unplugged.items()}
         self._weigh_silences()
-        failed, passed = self._results()
+        failed, passed = self._failed(), self._probes.passed
         reached = set(passed)
         failing = ((host, by) for host in filter(self.is_heard, failed) for by in failed[host])
         self.weak = self._weak_links.look(failing, now_s)
@@ -217,7 +228,7 @@ class Reach:
     def _keeping_apart(self) -> dict[str, list[str]]:
         """For each host that is apart, hosts of the view that show it."""
         state, healing, found = self._state, set(self._state.view.healing), {}
-        failed, passed = self._results() if healing else ({}, {})
+        failed, passed = self._failed() if healing else {}, self._probes.passed
         shut: dict[str, set[str]] = defaultdict(set)
         # A stalled agent answers nobody, which says nothing of the paths to its host.
         for host in (host for host in failed if host in passed or self.is_heard(host)):
@@ -242,7 +253,7 @@ class Reach:
         return [Send(host, Ask(check=tuple(members))) for host, members in apart]
 
     def _polls(
-        self, hosts: list[str], failed: dict[str, dict[str, float]], passed: dict[str, set[str]]
+        self, hosts: list[str], failed: dict[str, dict[str, float]], passed: _Passed
     ) -> dict[str, Poll]:
         known, polls = list(self._state.known) if hosts else [], {}
         for host in islice(dict.fromkeys(hosts), MAX_TARGETS):
@@ -263,8 +274,7 @@ class Reach:
         return {host for host in suspects if handshakes[host] >= WITNESSES_NEEDED}
 
     def _kernels_up(self, hosts: set[str]) -> set[str]:
-        probes = (probe for each in self._probes.values() for probe in each) if hosts else ()
-        up = {probe.host for probe in probes if probe.kernel_answers}
+        up = {p.host for _, p in self._probes.silent() if p.kernel_answers} if hosts else set()
         return {h for h in hosts if h in up or self._roster.kernel_answers(h, self._now_s)}
 
     def _trains(self, host: str) -> bool:
@@ -272,17 +282,13 @@ class Reach:
         is_in_the_view = any(map(state.view.trains, state.replicas_on([host])))
         return is_in_the_view and not state.has_finished(host)
 
-    def _results(self) -> tuple[dict[str, dict[str, float]], dict[str, set[str]]]:
-        """Each host's failed probes, by prober, with their ages; and who has reached it."""
+    def _failed(self) -> dict[str, dict[str, float]]:
+        """Each host's failed probes, by prober, with their ages."""
         failed: dict[str, dict[str, float]] = {}
-        passed: dict[str, set[str]] = {}
-        for prober, probes in self._probes.items():
-            for probe in probes:
-                if probe.result != "silent":
-                    passed.setdefault(probe.host, set()).add(prober)
-                elif prober not in self._unplugged and not self._may_be_late(prober, probe):
-                    failed.setdefault(probe.host, {})[prober] = probe.for_s
-        return failed, passed
+        for prober, probe in self._probes.silent():
+            if prober not in self._unplugged and not self._may_be_late(prober, probe):
+                failed.setdefault(probe.host, {})[prober] = probe.for_s
+        return failed
 
     def _may_be_late(self, prober: str, probe: Probe) -> bool:
         """Whether a late agent at either end would explain a failed ping."""
@@ -314,19 +320,15 @@ class Reach:
         """Their ends, and whether others reach both, so that neither host is itself to blame."""
         alone = len(self._state.known) <= WITNESSES_NEEDED
         # If a host has just died, other probes of it take this long to fail as well.
-        settled_s = 2 * self._roster.timing.probe_timeout_s
-        # One that wakes may answer some before it is heard, and before the rest have tried again.
-        waking = {
-            probe.host
-            for probes in self._probes.values()
-            for probe in probes
-            if probe.result != "silent" and probe.for_s < self._roster.timing.probe_timeout_s
-        }
-        carrying = {(by, p.host) for by, ps in self._probes.items() for p in ps if p.kernel_answers}
+        timeout_s = self._roster.timing.probe_timeout_s
+        settled_s = 2 * timeout_s
+        carrying = {(by, probe.host) for by, probe in self._probes.silent() if probe.kernel_answers}
         for host, probers in failed.items():
             if host in cut or not self._trains(host):
                 continue
-            if (host not in reached or host in waking) and not self.is_heard(host):
+            # One that wakes may answer some before it is heard, and before the rest try again.
+            is_waking = any(p.for_s < timeout_s for p in self._probes.passed.get(host, {}).values())
+            if (host not in reached or is_waking) and not self.is_heard(host):
                 continue
             for prober, for_s in probers.items():
                 is_shut = prober not in cut and (prober, host) not in carrying
@@ -346,13 +348,13 @@ class Reach:
         self,
         paths: list[tuple[tuple[str, str], bool]],
         polls: dict[str, Poll],
-        passed: dict[str, set[str]],
+        passed: _Passed,
     ) -> dict[str, str]:
         """One end of each is enough: a joiner, on the weaker side, unheard, or on more paths."""
         told = {host: poll.weakness for host, poll in polls.items() if poll.is_over}
 
         def is_no_cut(one: str, other: str) -> bool:
-            return len(passed.get(one, set()) & passed.get(other, set())) >= WITNESSES_NEEDED
+            return len(passed.get(one, {}).keys() & passed.get(other, ())) >= WITNESSES_NEEDED
 
         settled = (
             ends

@@ -8,6 +8,7 @@ it is ready. One that joins the pool first waits a moment for its result.
 
 from collections import Counter
 from collections.abc import Collection
+from itertools import filterfalse
 from math import inf
 
 from firstfault.effects import Send
@@ -42,11 +43,11 @@ class StrandedSpares:
             self._roster.stranded, self._known_by_s = set(), {} if state.running else None
             return []
         heard, they_train = witnesses(state, roster, now_s)
-        sound = [host for host in heard if they_train and host not in doubted]
+        sound = list(filterfalse(set(doubted).__contains__, heard)) if they_train else []
         earlier = self._known_by_s
         due_s = -inf if earlier is None else now_s + 2 * roster.timing.settle_s
         known_by_s = self._known_by_s = {host: (earlier or {}).get(host, due_s) for host in spares}
-        beats = [roster.beats[host] for host in sound]
+        beats = [roster.beats[host] for host in filter(roster.shaking_hands.__contains__, sound)]
         missed = Counter(host for beat in beats for host in beat.unanswered)
         answered = Counter(host for beat in beats for host in beat.kernels_up)
         self._roster.stranded = {

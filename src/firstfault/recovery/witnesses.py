@@ -1,5 +1,7 @@
 """Whose probes show that an idle host is on the job's side of the training network."""
 
+from itertools import filterfalse
+
 from firstfault.observe.roster import Roster
 from firstfault.recovery.placement import places_of
 from firstfault.recovery.state import JobState
@@ -11,12 +13,12 @@ def witnesses(state: JobState, roster: Roster, now_s: float) -> tuple[list[str],
     Hosts that are cut off together still answer each other, and an idle one may be cut off too. So
     others count only while there is no such host, and then even those that wait to return do.
     """
-    heard = {
-        host
-        for host in state.known
-        if roster.silent_s(host, now_s) <= roster.patience_s and not roster.beats[host].unplugged
-    }
-    members = state.view.members(state.job) if state.running else ()
-    holders = {state.view.holder(state.job, p) for p in places_of(state.topology, members)}
-    holders.difference_update(state.aside, *(each.verdict.hosts for each in state.held()))
-    return sorted(heard & holders or heard), not heard.isdisjoint(holders)
+    unfit, view = roster.out_of_touch(state.known, now_s), state.view
+    holders = dict(state.places) if state.running else {}
+    for place in places_of(state.topology, {*view.healing, *view.parked}):
+        if not any(map(view.trains, state.topology.replicas_at(place))):
+            holders.pop(view.holder(state.job, place), None)
+    for hosts in (unfit, state.aside, *(each.verdict.hosts for each in state.held())):
+        for host in hosts:
+            holders.pop(host, None)
+    return sorted(holders or filterfalse(unfit.__contains__, state.known)), bool(holders)

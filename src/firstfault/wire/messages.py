@@ -15,11 +15,12 @@ from firstfault.evidence.events import Lane
 from firstfault.evidence.positions import Probe
 from firstfault.job import hostlist
 from firstfault.job.diagnosis import Test, TestResult
-from firstfault.job.spec import MAX_RANKS, Job
+from firstfault.job.spec import MAX_RANKS, MAX_STALL_LIMIT_S, Job
 from firstfault.job.view import Checkpoint, PassedOver, View
 
 PAST_STEP = 1 << 30
 MAX_UNRESOLVED = 256
+LONG_STILL_S = MAX_STALL_LIMIT_S / 2  # a `most_still_s` that passes this is news, and no counter
 
 # The least advanced of a replica's ranks on one host. "training" means that each has applied
 # a step with the others since it was last admitted; "down", that one has crashed or is lost.
@@ -142,6 +143,7 @@ class Heartbeat(Struct, frozen=True, array_like=True, gc=False, tag="heartbeat")
     has_priority: bool = False  # its stand-in would run however busy the host is
     keeps_batch: bool = False  # as in `Progress`
     standing_by: tuple[int, ...] = ()  # those of its replicas that have no seat
+    still: int = 0  # as `calm`, if some of its ranks are late or stalled and nothing else is amiss
 
 
 class PackedJob(Struct, frozen=True, array_like=True):

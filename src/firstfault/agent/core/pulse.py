@@ -14,7 +14,7 @@ from firstfault.agent.core.vitals import Vitals
 from firstfault.effects import Broadcast, Now
 from firstfault.job.diagnosis import TestResult
 from firstfault.job.view import Checkpoint
-from firstfault.wire.messages import Duty, Heartbeat, Orders, Overheard, Untold
+from firstfault.wire.messages import LONG_STILL_S, Duty, Heartbeat, Orders, Overheard, Untold
 
 LOOK_TOLD_S = 2.0  # heartbeats tell of a look for so long, and are not calm meanwhile
 
@@ -41,7 +41,7 @@ class Pulse:
         self._told_unreached = self._unreached  # as the latest heartbeat said
         self._standing: object = None  # what the latest heartbeat said, less its counters
         self._overheard: dict[str, tuple[tuple[Duty, ...], float]] = {}  # since then, and when
-        self._calm: Heartbeat | None = None  # the latest, less its counters, if it was calm
+        self._calm: object = None  # the latest, less its counters, if it was numbered
         self._calm_number = 0
         self.duties: tuple[Duty, ...] = ()
         self.period_s = settings.timing.heartbeat_s
@@ -150,17 +150,21 @@ class Pulse:
         of_others = (
             beat.probes or beat.overheard or beat.unanswered or beat.kernels_up or beat.stuck
         )
-        all_move = all(
-            duty.moving and duty.phase != "down" and not (duty.late or duty.restart)
-            for duty in beat.duties
-        )
-        if of_others or beat.unplugged or beat.refusal or not all_move:
+        has_failed = any(duty.phase == "down" or duty.restart for duty in beat.duties)
+        if of_others or beat.unplugged or beat.refusal or has_failed:
             return beat
-        self._calm = replace(
-            beat, errors=0, wall_ns=0, duties=tuple(map(_less_counters, beat.duties))
-        )
-        self._calm_number += self._calm != before
-        return replace(beat, calm=self._calm_number)
+        all_move = all(duty.moving and not duty.late for duty in beat.duties)
+        duties = tuple(map(_less_counters if all_move else _less_ages, beat.duties))
+        is_long = any(duty.most_still_s >= LONG_STILL_S for duty in beat.duties)
+        self._calm = replace(beat, errors=0, wall_ns=0, duties=duties), is_long
+        self._calm_number += self._calm != before or (not all_move and self._vitals.has_news)
+        number = self._calm_number
+        return replace(beat, calm=number) if all_move else replace(beat, still=number)
+
+
+def _less_ages(duty: Duty) -> Duty:
+    late = tuple(replace(each, for_s=0.0) for each in duty.late)
+    return replace(duty, least_still_s=0.0, most_still_s=0.0, stepped_s=0.0, late=late)
 
 
 def _less_counters(duty: Duty) -> Duty:

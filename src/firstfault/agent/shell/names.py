@@ -106,7 +106,8 @@ class Names:
         own, wanted = self.own, self._unresolved()
         if not own and not wanted:
             return beat
-        return replace(beat, address=own, unresolved=wanted, calm=0 if wanted else beat.calm)
+        beat = replace(beat, address=own, unresolved=wanted)
+        return replace(beat, calm=0, still=0) if wanted else beat
 
     def close(self) -> None:
         if self._rounds:

@@ -4,7 +4,6 @@ Each look builds a bundle afresh, so a verdict depends on nothing that its bundl
 """
 
 from functools import partial
-from heapq import nlargest
 from math import inf
 
 from msgspec.structs import replace
@@ -190,8 +189,6 @@ class Investigation:
         reasons = state.standings.reasons
         asides = (r.aside for event in events if event.fault for r in reasons.get(event.host, ()))
         unproved = (why.incident for why in asides if why and why.standing in _UNPROVED)
-        loud = nlargest(2, ((beat.errors, host) for host, beat in roster.beats.items()))
-        (errors, loudest), (runner_up, _) = [*loud, (0, ""), (0, "")][:2]
         behind_s = now_s - roster.read_s(now_s)  # the job may have gone on since
         bundle = Bundle(
             job=state.job,
@@ -199,7 +196,7 @@ class Investigation:
             events=tuple(events),
             silences=self._silences.describe(unheard_s, self._troubled, now),
             stalled_s=max(0.0, min(stalled_s, now_s - roster.listening_since_s) - behind_s),
-            loudest=(loudest, errors) if errors > runner_up else None,
+            loudest=roster.loudest(),
             moving=roster.is_moving(now_s),
             ended_s=open_evidence.ended_s(events, now_s),
             ruled=self._incidents.ruled(),

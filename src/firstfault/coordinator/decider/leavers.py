@@ -35,7 +35,7 @@ class Leavers:
         now_s, roster, left_ns = now.mono_s, self._roster, self._dates.left_ns
         told = (*self._dates.outlived.items(), *roster.outlived.items())
         outlived = {host: ns for host, ns in told if left_ns.get(host) == ns}
-        for host in sorted(left_ns.keys() - roster.beats.keys()):  # before it could be heard
+        for host in sorted(h for h in left_ns if h not in roster.beats):  # before it was heard
             if host in outlived:  # by another coordinator's word
                 self._left_at_s.pop(host, None)
             elif self._is_recorded(host):

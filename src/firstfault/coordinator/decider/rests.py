@@ -9,6 +9,7 @@ from math import inf
 from typing import Literal
 
 RULES_FACTOR, LOOK_FACTOR = 3, 2  # each rests this many times as long as it took
+SHORT_LOOK_FACTOR, SHORT_REST_S = 9, 0.1  # or this many, as far as that delays a sit-out little
 LONG_S = 0.04  # half of what a proposer may be quiet for before it is outbid
 BUSY_FOR_S = 3.0  # after a long piece of work, the next is expected to be long too
 
@@ -27,7 +28,8 @@ class Rests:
             self._least_rules_from_s = now_s + worked_s
             self.rules_are_slow = worked_s > LONG_S
         elif self.doing == "look":
-            self.look_from_s = now_s + LOOK_FACTOR * worked_s
+            short_s = min(SHORT_LOOK_FACTOR * worked_s, SHORT_REST_S)
+            self.look_from_s = now_s + max(LOOK_FACTOR * worked_s, short_s)
         if worked_s > LONG_S:
             self._long_at_s = now_s
         self.doing = ""

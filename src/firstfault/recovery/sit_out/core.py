@@ -24,6 +24,7 @@ Replicas sit out all together or not at all, and only if `min_replicas` others h
 Hearing a heartbeat takes constant time. Only the replicas that have a late rank are looked at.
 """
 
+from collections.abc import Mapping
 from math import inf
 from typing import NamedTuple
 
@@ -34,14 +35,14 @@ from firstfault.observe.reach import Reach
 from firstfault.observe.roster import Roster
 from firstfault.recovery.replicas import State
 from firstfault.recovery.sit_out.company import Company
-from firstfault.recovery.sit_out.heard import Heard, Part, Trouble
+from firstfault.recovery.sit_out.heard import Heard, Part, Trouble, Troubles
 from firstfault.recovery.sit_out.limits import Limits, widened_s
 from firstfault.recovery.sit_out.twins import Twins
 from firstfault.recovery.state import JobState
 from firstfault.wire.messages import Duty, Heartbeat, Late
 
 LOOK_EVERY_S = 0.02  # at most, however many heartbeats bring news
-REST_S_PER_HOST = 3e-5  # with a late rank; several times what a look spends on it
+REST_S_PER_HOST, MAX_REST_S = 3e-5, 0.1  # with a late rank, since each brings news
 REASONS_GIVEN = 3
 MAX_DOUBLINGS = 6  # past the stall limit, where a verdict takes over
 ENDED = "a process has ended"
@@ -58,7 +59,7 @@ class SitOuts:
     def __init__(self, state: JobState, roster: Roster) -> None:
         self._state, self._roster = state, roster
         self._reach = Reach(state, roster)
-        self.hear_again, self.apart = self._reach.hear_again, self._reach.apart
+        self.reach, self.apart = self._reach, self._reach.apart
         self._heard = Heard(state, roster, self._reach)
         self.company = Company(state, roster)
         self._limits, self._twins = Limits(roster.timing), Twins(state, self._heard)  # of a look
@@ -72,7 +73,7 @@ class SitOuts:
     def wake_at(self) -> float:
         if not self._is_allowed():
             return inf
-        rest_s = max(LOOK_EVERY_S, REST_S_PER_HOST * len(self._heard))
+        rest_s = min(max(LOOK_EVERY_S, REST_S_PER_HOST * len(self._heard)), MAX_REST_S)
         due_s = -inf if self._has_news else self._reach.wake_at
         return max(due_s, self._looked_at_s + rest_s)
 
@@ -138,7 +139,7 @@ class SitOuts:
         acts = job.policy.sit_out and not job.policy.observe_only
         return acts and job.elastic and self._state.running
 
-    def _find(self, troubles: dict[int, Trouble]) -> dict[int, Cause]:
+    def _find(self, troubles: Troubles) -> dict[int, Cause]:
         state, reach = self._state, self._reach
         cut_off = {
             replica: Cause(host, why)
@@ -148,8 +149,9 @@ class SitOuts:
             for replica in state.replicas_on([host])
             if state.view.trains(replica)
         }
-        causes = self._suspended(troubles)
-        for replica, trouble in troubles.items():
+        own = troubles.of(self._heard.not_just_waiting(self._twins.may_be_behind) | cut_off.keys())
+        causes = self._suspended(own)
+        for replica, trouble in own.items():
             if cause := self._own_trouble(replica, trouble, cut_off.get(replica)):
                 causes[replica] = cause
         causes = {r: cause for r, cause in cut_off.items() if cause.host in reach.gone} | causes
@@ -161,11 +163,11 @@ class SitOuts:
         causes = {replica: cause for replica, cause in cut_off.items() if cause in found} | causes
         causes = self._unstarted(troubles) | causes
         is_explained = bool(causes or cut_off or reach.in_doubt)
-        unexplained = {} if is_explained else troubles
-        return causes | self._left_behind(unexplained) | self._unformed(unexplained)
+        behind = self._left_behind({} if is_explained else own)
+        return causes | behind | self._unformed({} if is_explained else troubles)
 
     def _likeliest(
-        self, cut_off: dict[int, Cause], troubles: dict[int, Trouble]
+        self, cut_off: dict[int, Cause], troubles: Mapping[int, Trouble]
     ) -> dict[int, Cause]:
         """A mute host may only have a stalled agent, so it explains a wait if nothing else can."""
         reach, roster = self._reach, self._roster
@@ -185,7 +187,7 @@ class SitOuts:
                     return {}
         return cut_off
 
-    def _suspended(self, troubles: dict[int, Trouble]) -> dict[int, Cause]:
+    def _suspended(self, troubles: Mapping[int, Trouble]) -> dict[int, Cause]:
         """A scheduler may suspend the whole job, and wake it, though not all in one instant."""
         found = [each for trouble in troubles.values() for each in trouble.late("suspended")]
         replicas = {part.duty.replica for part, _ in found}
@@ -252,7 +254,7 @@ class SitOuts:
         rank = next(each for each in topology.ranks_at(place) if topology.replica(each) == replica)
         return waited_s < limits.stopped_s(self._twins.usual_s(rank))
 
-    def _all_wait_for(self, cut_off: dict[int, Cause], troubles: dict[int, Trouble]) -> bool:
+    def _all_wait_for(self, cut_off: dict[int, Cause], troubles: Mapping[int, Trouble]) -> bool:
         """Whether every other replica has come to an operation across replicas, and one is late."""
         state, limits, heard = self._state, self._limits, self._heard
         absent = state.topology.closure(cut_off)
@@ -277,7 +279,7 @@ class SitOuts:
         steps = {part.duty.step for part in self._heard.parts_of(replica)}
         return not self._has_let_in(member, replica, steps)
 
-    def _left_behind(self, troubles: dict[int, Trouble]) -> dict[int, Cause]:
+    def _left_behind(self, troubles: Mapping[int, Trouble]) -> dict[int, Cause]:
         """The one replica that is stuck in an operation across replicas that the rest completed."""
         behind = {
             replica: (part, late)
@@ -297,7 +299,7 @@ class SitOuts:
             return {}
         return {replica: Cause(part.host, f"rank {late.rank} is stuck where its twins got through")}
 
-    def _unformed(self, troubles: dict[int, Trouble]) -> dict[int, Cause]:
+    def _unformed(self, troubles: Mapping[int, Trouble]) -> dict[int, Cause]:
         """Joiners with which the group across replicas does not form, as it did a step ago."""
         state, topology, heard = self._state, self._state.topology, self._heard
         joiners = list(filter(self._is_joining, sorted(self._joiners))) if troubles else []
@@ -315,7 +317,7 @@ class SitOuts:
                 causes[replica] = Cause(state.view.holder(state.job, place), UNFORMED)
         return causes
 
-    def _unstarted(self, troubles: dict[int, Trouble]) -> dict[int, Cause]:
+    def _unstarted(self, troubles: Mapping[int, Trouble]) -> dict[int, Cause]:
         """They keep their places, and start by themselves if their agents come back."""
         state, heard = self._state, self._heard
         waits = (each for trouble in troubles.values() for each in trouble.first_late("across"))

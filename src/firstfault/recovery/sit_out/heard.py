@@ -1,10 +1,12 @@
 """Each host's latest word on its part in each replica, for as long as that word still holds.
 
-Taking a heartbeat costs constant time. Parts that are down or have a late rank are kept apart, so
-that a look at a healthy job costs nothing.
+Taking a heartbeat costs constant time. Parts that are down or have a late rank are kept apart, and
+grouped by where they stand. So a look at a healthy job costs nothing, and one at a job that stands
+costs what its few groups do.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from functools import cache
 from math import inf
 from typing import NamedTuple
 
@@ -27,10 +29,10 @@ class Trouble:
         self.down: list[Part] = []
         self._parts: dict[Doing, list[Part]] = {}
 
-    def add(self, part: Part, doings: set[Doing]) -> None:
+    def add(self, part: Part) -> None:
         if part.duty.phase == "down":
             self.down.append(part)
-        for doing in doings:
+        for doing in {late.doing for late in part.duty.late}:
             self._parts.setdefault(doing, []).append(part)
 
     def late(
@@ -45,20 +47,51 @@ class Trouble:
             yield part, next(late for late in part.duty.late if late.doing == doing)
 
 
+class Troubles(Mapping[int, Trouble]):
+    """Of the view's members, by replica. Each is worked out when a look first asks for it."""
+
+    def __init__(self, replicas: Iterable[int], find: Callable[[int], Trouble | None]) -> None:
+        self._replicas, self._find = replicas, cache(find)
+
+    def __getitem__(self, replica: int) -> Trouble:
+        if (trouble := self._find(replica)) is None:
+            raise KeyError(replica)
+        return trouble
+
+    def __iter__(self) -> Iterator[int]:
+        return filter(self._find, self._replicas)
+
+    def __len__(self) -> int:
+        return sum(1 for _ in self)
+
+    def __bool__(self) -> bool:
+        return any(True for _ in self)
+
+    def of(self, replicas: set[int]) -> dict[int, Trouble]:
+        return {each: trouble for each in sorted(replicas) if (trouble := self._find(each))}
+
+
+_Key = tuple[int, str]  # a replica and a host
+_Stand = tuple[int, int, tuple[int, ...]] | None  # shard, step and points; None if it has failed
+
+
 class Heard:
     def __init__(self, state: JobState, roster: Roster, reach: Reach) -> None:
         self._state, self._roster, self._reach = state, roster, reach
-        self._parts: dict[tuple[int, str], Part] = {}  # by replica and host
-        self._troubled: dict[tuple[int, str], tuple[Part, set[Doing]]] = {}
+        self._parts: dict[_Key, Part] = {}
+        self._troubled: dict[int, dict[str, _Stand]] = {}  # by replica, and then by host
+        self._standing: dict[_Stand, dict[_Key, None]] = {}  # the same parts
+        self._looked_up: dict[tuple[int, int], Part | None] = {}  # in this look
         self._regroup = (-1, -inf)  # the latest view that took effect at once, and when
         # When members first acted in each later view, by the view and the shards that did.
         self._entered_at_s: dict[tuple[int, range], float] = {}
         self._now_s = -inf
         self._kept_parts = 0
+        self._generations: object = None  # as of the latest record
 
     def __len__(self) -> int:
         """How many parts are troubled."""
-        return len(self._troubled)
+        return sum(map(len, self._standing.values()))
 
     def take(self, host: str, duties: tuple[Duty, ...], at_s: float) -> bool:
         """Returns whether a member of the view has trouble there, or has just got over it."""
@@ -66,14 +99,13 @@ class Heard:
         for duty in duties:
             if duty.generation != view.generation(duty.replica):
                 continue
-            key = duty.replica, host
-            part = self._parts[key] = Part(host, duty, at_s)
+            self._parts[duty.replica, host] = Part(host, duty, at_s)
             # A queued heartbeat may tell of a stillness that ended long ago.
             if duty.phase == "down" or (duty.late and not self._roster.may_be_backlog(host, at_s)):
-                self._troubled[key] = part, {late.doing for late in duty.late}
+                self._note_trouble(host, duty)
                 is_news |= view.trains(duty.replica)
-            elif key in self._troubled:
-                del self._troubled[key]
+            elif host in self._troubled.get(duty.replica, ()):
+                self._forget_trouble(duty.replica, host)
                 is_news = True
             if duty.phase == "training" and duty.view > view.regroup:
                 first = self._state.topology.shard(duty.first_rank)
@@ -81,29 +113,78 @@ class Heard:
                 self._entered_at_s.setdefault((duty.view, shards), at_s)
         return is_news
 
+    def _note_trouble(self, host: str, duty: Duty) -> None:
+        stand: _Stand = self._state.topology.shard(duty.first_rank), duty.step, duty.points
+        if duty.phase == "down" or any(late.doing == "suspended" for late in duty.late):
+            stand = None
+        hosts = self._troubled.setdefault(duty.replica, {})
+        if host in hosts:
+            self._leave(hosts[host], (duty.replica, host))
+        hosts[host] = stand
+        self._standing.setdefault(stand, {})[duty.replica, host] = None
+
+    def _forget_trouble(self, replica: int, host: str) -> None:
+        self._leave(self._troubled[replica].pop(host), (replica, host))
+        if not self._troubled[replica]:
+            del self._troubled[replica]
+
+    def _leave(self, stand: _Stand, key: _Key) -> None:
+        del self._standing[stand][key]
+        if not self._standing[stand]:
+            del self._standing[stand]
+
     def on_record(self, now_s: float) -> None:
+        self._looked_up, view = {}, self._state.view
+        if self._generations != (generations := (view.lineage, view.generations)):
+            self._generations = generations
+            for key in [key for keys in self._standing.values() for key in keys]:
+                if not self._is_current(self._parts[key]):
+                    self._forget_trouble(*key)
         if (regroup := self._state.view.regroup) != self._regroup[0]:
             self._regroup, self._entered_at_s = (regroup, now_s), {}
         if len(self._parts) > 2 * self._kept_parts:  # seldom, since it is a walk over the job
             self._parts = {key: part for key, part in self._parts.items() if self._is_current(part)}
             self._kept_parts = len(self._parts)
 
-    def troubles(self, now_s: float) -> dict[int, Trouble]:
-        """Of the view's members, by replica. It begins a look."""
-        self._now_s, found = now_s, dict[int, Trouble]()
-        out = {*self._state.view.healing, *self._state.view.parked}
-        for (replica, host), (part, doings) in list(self._troubled.items()):
-            if not self._is_current(part):
-                del self._troubled[replica, host]
-            elif replica not in out and self._is_fresh(part) and not self._is_outrun(part):
-                if replica not in found:
-                    found[replica] = Trouble()
-                found[replica].add(part, doings)
-        return found
+    def troubles(self, now_s: float) -> Troubles:
+        """It begins a look."""
+        self._now_s, self._looked_up = now_s, {}
+        return Troubles(self._troubled, self._trouble_of)
+
+    def not_just_waiting(self, may_be_behind: Callable[[Part], bool]) -> set[int]:
+        """The replicas with a part that has failed, or that is late where twins may have passed."""
+        trains = self._state.view.trains
+        return {
+            replica
+            for stand, keys in self._standing.items()
+            if any(trains(replica) for replica, _ in keys)
+            if stand is None or may_be_behind(self._parts[next(iter(keys))])
+            for replica, _ in keys
+        }
+
+    def _trouble_of(self, replica: int) -> Trouble | None:
+        if replica not in self._troubled or not self._state.view.trains(replica):
+            return None
+        trouble = None
+        for host in self._troubled[replica]:
+            part = self._latest(replica, host)
+            if part and self._is_fresh(part) and not self._is_outrun(part):
+                trouble = trouble or Trouble()
+                trouble.add(part)
+        return trouble
 
     def part_at(self, replica: int, place: int) -> Part | None:
-        part = self._latest(replica, place)
-        return part if part and self._is_fresh(part) and self._is_current(part) else None
+        """Its ages may be out of date."""
+        if (replica, place) not in self._looked_up:
+            host = self._state.view.holder(self._state.job, place)
+            beat = self._roster.beats.standing.get(host)
+            has_only_aged = beat and beat.still and self._reach.is_heard(host)
+            part = (
+                self._parts.get((replica, host)) if has_only_aged else self._latest(replica, host)
+            )
+            is_known = part and self._is_fresh(part) and self._is_current(part)
+            self._looked_up[replica, place] = part if is_known else None
+        return self._looked_up[replica, place]
 
     def parts_of(self, replica: int) -> Iterator[Part]:
         places = self._state.topology.places_of(replica)
@@ -111,7 +192,7 @@ class Heard:
 
     def unseen_s(self, replica: int, place: int) -> float:
         """For how long nothing has been known of this part."""
-        part = self._latest(replica, place)
+        part = self._latest(replica, self._state.view.holder(self._state.job, place))
         if part is None or not self._is_current(part):
             return inf
         return 0.0 if self._is_fresh(part) else self._now_s - part.heard_at_s
@@ -128,17 +209,17 @@ class Heard:
             return late.for_s
         return min(late.for_s, part.heard_at_s - since_s)
 
-    def _latest(self, replica: int, place: int) -> Part | None:
-        """Most calm heartbeats reach only the roster."""
-        host, roster = self._state.view.holder(self._state.job, place), self._roster
-        part, beat = self._parts.get((replica, host)), roster.beats.get(host)
-        if not (beat and beat.calm and beat.ledger == self._state.ledger):
+    def _latest(self, replica: int, host: str) -> Part | None:
+        """Most repeated heartbeats reach only the roster."""
+        roster = self._roster
+        part, beat = self._parts.get((replica, host)), roster.beats.standing.get(host)
+        if not (beat and (beat.calm or beat.still) and beat.ledger == self._state.ledger):
             return part
         at_s = roster.heard_at_s(host)
         if part and part.heard_at_s >= at_s:
             return part
         current = replica, self._state.view.generation(replica)
-        duties = (duty for duty in beat.duties if (duty.replica, duty.generation) == current)
+        duties = (d for d in roster.beats[host].duties if (d.replica, d.generation) == current)
         return next((Part(host, duty, at_s) for duty in duties), part)
 
     def _is_current(self, part: Part) -> bool:

@@ -40,8 +40,22 @@ class Twins:
         key = self._state.topology.shard(duty.first_rank), duty.step, duty.points
         if key not in self._trails:
             ranks = range(duty.first_rank, duty.first_rank + len(duty.points))
-            self._trails[key] = not ranks or any(self._is_outnumbered(duty, each) for each in ranks)
+            self._trails[key] = not ranks or (
+                self._may_be_passed(duty)
+                and any(self._is_outnumbered(duty, each) for each in ranks)
+            )
         return self._trails[key]
+
+    def _may_be_passed(self, duty: Duty) -> bool:
+        """Not if all twins stand just where it does, which spares gathering each of its shards."""
+        topology, size = self._state.topology, self._state.job.ranks_per_host
+        if topology.width % size:  # a twin's ranks may be on other hosts
+            return True
+        shard = topology.shard(duty.first_rank)
+        parts = (
+            self._heard.part_at(r, topology.place(topology.rank(r, shard))) for r in self._sample
+        )
+        return any((p.duty.step, p.duty.points) != (duty.step, duty.points) for p in parts if p)
 
     def is_passed(self, part: Part, late: Late) -> bool:
         spots = self._shard(late.rank).spots

@@ -75,7 +75,7 @@ class CoordinatorProcess(ManagedProcess):
         now = self.machine.now()
         if sender in self._world.network.coordinators:
             self._carry_out(self.core.on_peer(sender, message, now))
-        elif self.core.decider.sift([(sender, message)], now):
+        else:
             self._carry_out(self.core.on_host(sender, message, now))
 
     def _carry_out(self, effects: Iterable[Effect]) -> None:

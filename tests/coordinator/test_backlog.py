@@ -1,0 +1,58 @@
+"""What a front passes on, in what order, and how far it then says that it has read."""
+
+from msgspec.structs import replace
+
+from firstfault.coordinator.backlog import MAX_REPEAT_BYTES, Backlog
+from firstfault.observe.beats import decode
+from firstfault.wire.messages import Heartbeat
+from tests.store.batches import batch
+
+BEAT = Heartbeat(7, 0, 0, 0, (), True, calm=1)
+
+
+def test_a_report_that_is_sent_again_while_it_waits_is_passed_on_once():
+    backlog, report = Backlog(), batch(lane="urgent", role="report")
+    for _ in range(3):
+        backlog.add("h0", report)
+    assert backlog.take(10).messages == [("h0", report)]
+    backlog.add("h0", report)  # its ack may have been lost
+    assert backlog.take(10).messages == [("h0", report)]
+
+
+def test_it_has_read_only_as_far_as_the_oldest_that_waits_though_a_later_one_took_its_place():
+    backlog = Backlog()
+    for at_s, host in enumerate(("h0", "h1", "h2", "h1"), 1):
+        backlog.has_read_to(at_s)
+        backlog.add(host, BEAT)
+    assert [backlog.take(1).read_to_s for _ in range(3)] == [2, 3, 4]
+
+
+def test_a_heartbeat_is_a_repeat_only_once_one_like_it_has_been_passed_on():
+    backlog, louder = Backlog(), replace(BEAT, errors=5)
+    backlog.add("h0", BEAT)
+    backlog.add("h0", louder)
+    assert backlog.take(10).messages == [("h0", louder)]
+    backlog.add("h0", louder)
+    run = backlog.take(10)
+    assert (run.messages, run.repeats.hosts, run.repeats.errors) == ([], ["h0"], [5])
+    assert decode(run.repeats.beats[0]) == louder
+    for other in (
+        replace(BEAT, incarnation=8),
+        replace(BEAT, calm=0),
+        replace(BEAT, code="x" * MAX_REPEAT_BYTES),
+    ):
+        for _ in range(2):
+            backlog.add("h0", other)
+            passed = backlog.take(10)
+        assert bool(passed.repeats.hosts) == (other.incarnation == 8)
+
+
+def test_changes_and_repeats_take_their_turns_so_neither_holds_up_the_other():
+    backlog, hosts = Backlog(), [f"h{number}" for number in range(100)]
+    for host in hosts:
+        backlog.add(host, BEAT)
+    backlog.take(100)
+    for number, host in enumerate(hosts):
+        backlog.add(host, replace(BEAT, calm=2) if number % 20 == 0 else BEAT)
+    run = backlog.take(3)
+    assert ([host for host, _ in run.messages], run.repeats.hosts[-1]) == (["h0", "h20"], "h19")
