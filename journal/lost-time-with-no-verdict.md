@@ -58,3 +58,10 @@ A stall that begins and ends while every coordinator is down is not counted. One
   showed that, by moving the verdict: with four usual steps known, the margin went from under 5 s to 6.4 s with no change in the run. Over the whole period it is 9.1 s.
 - A replica that fails again before it has trained moves to the later incident's charge. The first had been charged every step that it missed.
 - The hosts of an ambiguous verdict share its cost, so that the rows by host add up.
+
+## An evaluation is no stall
+
+Charging every undeclared pause was wrong. Two older scripts of real processes showed it: a healthy job that evaluated for 25 s had a goodput of 52%, and
+one that paused for 3 s in every 20 steps lost 30 s a minute. I had taken an evaluation and a storage stall to look alike, but the agent already asks the
+kernel what a still rank waits for. A heartbeat now says when all of a host's ranks are between steps and wait on no file, loader, store or thread. If two
+thirds of a late step's stalled heartbeats say so, the time is the script's own. One replica that evaluates while the others wait for it is still charged.

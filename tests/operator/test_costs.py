@@ -184,6 +184,37 @@ def test_a_declared_evaluation_is_no_loss():
     assert (report.goodput, report.disturbances) == (1.0, ())
 
 
+@pytest.mark.parametrize(("for_s", "every_steps"), [(25, 50), (3, 20)])
+def test_nor_is_one_that_every_replica_makes_without_declaring_it(for_s, every_steps):
+    pause = EVALUATION | {"declared": False, "for_s": for_s, "every_steps": every_steps}
+    report, _ = shown_and_seen(SMALL, pause=[pause], **PATIENT | {"step_s": 0.3})
+    assert (report.goodput, report.disturbances) == (1.0, ())
+
+
+def test_a_wait_for_storage_between_steps_is_a_loss():
+    pause = EVALUATION | {"declared": False, "every_steps": 1, "for_s": 0.9}
+    timing = PATIENT | {"step_s": 0.1}
+    report, outcome = shown_and_seen(SMALL, stall(10.5, 30), pause=[pause], **timing)
+    assert report.lost_s == pytest.approx(outcome.cost.lost_s, abs=1.0)
+
+
+STANDBY = {"spares": 8, "standby": 1}
+
+
+@pytest.mark.parametrize("microbatches", [{}, {"microbatches": 8}], ids=["seats", "shares"])
+@pytest.mark.parametrize("case", ["dead GPU", "hang", "dead host", "two at once"])
+def test_a_replica_that_a_standby_covers_for_misses_no_more_steps(case, microbatches):
+    report, outcome = shown_and_seen(STANDBY | microbatches, *CASES[case][1:])
+    assert report.replica_steps_dropped == outcome.cost.replica_steps_dropped
+    assert (report.standby, report.standbys_left) == (1, 1)
+
+
+def test_an_absence_under_a_global_batch_is_charged_once():
+    report, _ = shown_and_seen(ROOMY | {"microbatches": 6}, *CASES["dead host"][1:])
+    assert report.replica_steps_dropped > 5
+    assert report.goodput == pytest.approx(1 - report.lost_s / report.trained_s, abs=1e-3)
+
+
 def test_an_evaluation_that_nobody_heard_is_shown_as_unknown():
     cut = fault("mgmt_partition", "all", at_s=17, for_s=22)
     report, _ = shown_and_seen(SMALL, cut, pause=[EVALUATION], **PATIENT)

@@ -6,6 +6,7 @@ them once, whoever proposes. Nothing is decided on them. See journal/lost-time-w
 | A step is late, and | That time is |
 |---|---|
 | A rank was in a declared section | A pause: the script's own |
+| Nearly all ranks computed or slept between steps | A pause, as for an evaluation |
 | A host said that its ranks had stalled | Stood |
 | No host that trains was heard | Stood, and unheard: the script may have paused |
 | It is a single long step, such as the undisturbed job has had | A pause, as for a checkpoint |
@@ -27,6 +28,7 @@ OUTAGE_S = 10.0  # with no host heard. A shorter silence may be this coordinator
 JITTER_S = 0.3  # in the time of a step, as heartbeats tell it
 STALL_SPREADS = 3  # steps that are merely uneven lose nothing
 LIKE_A_PAUSE = 1.5  # times the longest that the undisturbed job has lately had
+PAUSING_SHARE = 2 / 3  # an evaluation also waits for its data now and then
 PAUSES_KEPT = 8
 MAX_UNTOLD = 4096
 # A record is made for so much stood time at once, and for any delay once it is so old.
@@ -38,26 +40,30 @@ class Wait(Struct):
 
     lasted_s: float = 0.0  # at least, by a host's own clock, which no backlog distorts
     unheard_s: float = 0.0  # the longest that no host that trains was heard
-    has_stalled: bool = False
+    stalls: int = 0  # how often a host said that its ranks had stalled
+    pauses: int = 0  # of those, in the script's own code
     declared_from_s: float = inf
     declared_to_s: float = -inf
 
     def hear(self, duty: Duty, heartbeat_s: float, now_s: float) -> None:
         self.lasted_s = max(self.lasted_s, duty.stepped_s if duty.step else duty.least_still_s)
-        self.has_stalled |= duty.has_stopped or not duty.moving
+        if duty.has_stopped or not duty.moving:
+            self.stalls, self.pauses = self.stalls + 1, self.pauses + duty.pauses
         if duty.declared and duty.moving:
             self.declared_from_s = min(self.declared_from_s, now_s - heartbeat_s)
             self.declared_to_s = now_s + heartbeat_s
 
-    def declared_s(self, late_s: float) -> float:
+    def paused_s(self, late_s: float) -> float:
+        if self.pauses > PAUSING_SHARE * self.stalls and self.unheard_s < OUTAGE_S:
+            return late_s
         return max(0.0, min(late_s, self.declared_to_s - self.declared_from_s))
 
     def stood_s(self, late_s: float, spread_s: float = 0.0) -> float:
         """A coordinator that was paused hears of a step late, so it claims only what it saw."""
         seen_s = self.lasted_s + self.unheard_s + STOOD_STILL_S
-        stood_s = min(late_s, seen_s) - self.declared_s(late_s)
+        stood_s = min(late_s, seen_s) - self.paused_s(late_s)
         is_silence = self.unheard_s >= OUTAGE_S or self.lasted_s > self.unheard_s > STOOD_STILL_S
-        is_told = self.has_stalled and self.lasted_s > JITTER_S
+        is_told = self.stalls > 0 and self.lasted_s > JITTER_S
         is_shown = is_told or (is_silence and 2 * stood_s > self.unheard_s)
         is_long = stood_s >= max(STOOD_STILL_S, STALL_SPREADS * spread_s)
         return stood_s if is_shown and is_long else 0.0

@@ -133,7 +133,7 @@ class Pacer:
         late_s = gap_s - (after.step - before.step) * step_s
         if late_s <= JITTER_S:
             return
-        since, paused_s = (before.lineage, before.step), wait.declared_s(late_s)
+        since, paused_s = (before.lineage, before.step), wait.paused_s(late_s)
         stood_s = wait.stood_s(late_s, stdev(usual_s) if len(usual_s) > 1 else 0.0)
         is_outlier = late_s > (OUTLIER - 1) * step_s
         after.is_long = is_outlier or bool(stood_s or paused_s)

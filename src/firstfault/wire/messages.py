@@ -86,6 +86,7 @@ class Duty(Struct, frozen=True, array_like=True, gc=False):
     has_ended: bool = False  # every one of their processes is gone
     restart: str = ""  # why one of them asks that its replica start again, with nobody blamed
     whole_view: int = -1  # the latest in which one of them decided a step that every member took
+    pauses: bool = False  # all are in the script's own code between steps, and wait on nothing
 
 
 class Overheard(Struct, frozen=True, array_like=True, gc=False):

@@ -179,7 +179,13 @@ def _duty(replica: int, generation: int, processes: list[Process], now_s: float)
         has_ended=all(p.ended or p.missing for p in processes),
         restart=max([at.restart for at in published]),
         whole_view=max([at.whole_view for at in published]),
+        pauses=all(map(_pauses, processes)),
     )
+
+
+def _pauses(process: Process) -> bool:
+    at = process.progress
+    return at.between_steps and not at.suspended and process.wait.on in ("unknown", "device")
 
 
 def _joint_phase(processes: list[Process]) -> Phase:
