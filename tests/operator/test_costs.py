@@ -206,6 +206,9 @@ STANDBY = {"spares": 8, "standby": 1}
 def test_a_replica_that_a_standby_covers_for_misses_no_more_steps(case, microbatches):
     report, outcome = shown_and_seen(STANDBY | microbatches, *CASES[case][1:])
     assert report.replica_steps_dropped == outcome.cost.replica_steps_dropped
+    missed = sum(max(outcome.step_batches) - each for each in outcome.step_batches)
+    wasted_s = report.lost_s + missed / max(outcome.step_batches) * TIMING["step_s"]
+    assert (1 - report.goodput) * report.trained_s == pytest.approx(wasted_s, abs=0.1)
     assert (report.standby, report.standbys_left) == (1, 1)
 
 

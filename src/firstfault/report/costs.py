@@ -14,8 +14,8 @@ by which it was named, and for those that it slows while it keeps its place. A j
 it stands still, with no verdict, is charged for that. If its hosts were not heard at the end, it
 may have trained, so that part of a loss is marked.
 
-Standbys cover for as many absent replicas, which then miss only the step that was in flight. Under
-a global batch an absence makes steps longer, and that time is not counted again as missed steps.
+Standbys cover for as many absent replicas, so no step is dropped, but the one in flight lacks a
+batch. Under a global batch an absence makes steps longer, and is not also charged as missed steps.
 
 A stamp also tells of the delays that its proposer saw since the last. The script's own pauses are
 no loss. Where no charge pays for the period, stalls and a slow host get charges with no incident.
@@ -227,11 +227,10 @@ class Costs:
                 cover, short = cover - len(covered), charge.replicas - covered
                 # A replica that has rejoined with no copy took part in the latest step.
                 missed = max(0, gained * len(short) - len(short & rejoined))
-                if not pace.keeps_batch:
-                    missed += len(covered.difference(self._stepped_without, last.standing_by))
                 charge.dropped += missed
                 took_s = stood_s / max(1, gained)
                 if not pace.keeps_batch:
+                    missed += len(covered.difference(self._stepped_without, last.standing_by))
                     charge.dropped_s += missed * min(step_s, took_s) / job.seats
                 elif not any(own is each for each in self._paying):
                     charge.dropped_s += missed * took_s / job.seats
