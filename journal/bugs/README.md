@@ -904,7 +904,7 @@ Each entry says how a bug showed, what caused it, and how it was fixed. One that
 - [A hang was named late if its agent stalled meanwhile](verdicts/a-hang-and-a-stalled-agent.md)
 - [A hung host that then went dark was named late](verdicts/a-hang-and-then-darkness.md)
 - [A hang beside a busy thread was named only at its peers' time-out](verdicts/a-hang-beside-a-busy-thread-named-late.md)
-- [A frozen host is not named while another host's rank hangs (open)](verdicts/a-hang-hides-a-frozen-host.md)
+- [A frozen host is not named while another host's rank hangs](verdicts/a-hang-hides-a-frozen-host.md)
 - [A hang in very long passes is named after over 60 s](verdicts/a-hang-in-very-long-passes.md)
 - [A hung host was cleared, as if its hang had followed the job](verdicts/a-hang-that-repeated-itself.md)
 - [One host with no agent idled the whole job](verdicts/a-host-that-starts-no-rank.md)

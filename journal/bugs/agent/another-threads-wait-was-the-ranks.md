@@ -17,7 +17,7 @@ Nothing shows all the ways in which a script may depend on a thread, so every ot
 **A saving thread of the script's own** still got the slow writer named. A rank now says if its wait is a thread's, and a circle of waits with such a
 one in it convicts nobody, since two threads keep no order. A script that trains in a thread so loses the exact verdict for a wrong order.
 
-**What is open.** That verdict is ambiguous. A rank that has hung beside its thread and one that waits for it in a queue look the same, and in the second
+**That verdict was ambiguous,** and [now gives only leads](../../the-rows-of-wrong-answers.md). A rank that has hung beside its thread and one that waits for it in a queue look the same, and in the second
 case the slow writer is at fault. Elastic scripts are as before.
 
-**Test.** `tests/run/test_threads.py`, in which the open part is an expected failure. `tests/attribution/test_threads.py` has the rule. All three scripts failed before their fixes.
+**Test.** `tests/run/test_threads.py`. `tests/attribution/test_threads.py` has the rule. All three scripts failed before their fixes.
