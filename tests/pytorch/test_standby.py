@@ -68,11 +68,22 @@ note(gap=gap, used=job.batches, own=own.batches)
 """
 
 
+# Resets a rank's links to its twins, as a switch that restarts does.
+CUTS = """
+import cues, socket
+def cut():
+    for node in job._runtime.latest_group().backend._nodes:
+        if node.parent:
+            node.parent._sock.shutdown(socket.SHUT_RDWR)
+cues.ACTS["cut"] = cut
+"""
+
+
 @pytest.fixture
 def train(job):
     def start(text, *arguments, dp=2, standby=1, shards=1, flags=(), is_exact=True):
         flags = [f"--spares={standby * shards + 2}", f"--standby={standby}", *flags]
-        done = job(text, *arguments, hosts=dp * shards, flags=flags)
+        done = job(CUTS + text, *arguments, hosts=dp * shards, flags=flags)
         assert done.status == 0 and "unverified, since" not in done.output
         done.ends = [note for note in done.notes if "gap" in note]
         assert [end["gap"] < 1e-12 for end in done.ends] == [is_exact] * (dp + standby) * shards
@@ -105,6 +116,7 @@ def test_a_standby_takes_the_seat_in_the_next_step_and_the_lost_replica_returns_
 ):
     done = train(SCRIPT, 32, "kill:pass:0:3", "await:top:1:6")
     assert short(done, 2) == {3}
+    assert held(done).isdisjoint(range(12, 32))  # a shadow has made three patrols needless
     last = [each for each in done.notes if each.get("number") == 31]
     assert [each["members"] for each in last] == [[1, 2]] * 3
     assert {each["replica"]: each["stood_by"] for each in last} == {0: True, 1: False, 2: False}
@@ -128,8 +140,9 @@ def test_freezes_and_a_full_restart_cost_only_the_steps_in_flight(train):
     assert "step 30 gives the same update" in done.output
 
 
-def test_a_standby_of_two_ranks(train):
-    done = train(SCRIPT, 16, "kill:pass:1:3", "await:top:2:6", shards=2, flags=["--tp=2"])
+def test_a_standby_of_two_ranks_loses_its_links_as_it_takes_over(train):
+    cues = "kill:pass:1:3", "cut:top:5:4", "await:top:2:6"
+    done = train(SCRIPT, 16, *cues, shards=2, flags=["--tp=2"])
     assert short(done, 2) == {3}
 
 
@@ -142,10 +155,6 @@ def test_a_zombie_wakes_with_its_old_batch_while_the_standby_hangs_in_its_seat(t
     cues = "stop:pass:0:3", "wake:top:2:4", "pause:pass:2:4", "await:top:1:7"
     done = train(SCRIPT, 14, *cues)
     assert 3 in short(done, 2) <= {*range(3, 9)}
-
-
-def test_a_shadow_patrols_with_no_pass_of_its_own(train):
-    assert held(train(SCRIPT, 18)) == {0}  # to calibrate
 
 
 def test_unseeded_dropout_convicts_nobody_and_is_patrolled_as_without_a_standby(train):
@@ -167,11 +176,17 @@ def test_a_wrong_shadow_costs_one_test_and_only_it_is_named(train):
 
 @pytest.mark.parametrize("total", [7, 2], ids=["all share", "one shadows"])
 def test_kills_freezes_and_a_full_restart_keep_the_global_batch(train, total):
-    cues = "kill:pass:0:3", "pause:update:1:15", "pause:pass:2:21", "kill 30:update:*:33"
-    done = train(SHARED, total, 36, "awaits", *cues)
+    cues = "kill:pass:0:3", "pause:update:1:15", "pause:pass:2:21"
+    done = train(SHARED, total, 36, "awaits", *cues, "kill 30:update:*:33")
     assert {end["batches"] for end in done.ends} == {36 * total}
     after = [each for each in done.notes if each.get("number") in (4, 5, 17, 23)]
     assert max(len(each["done"]) for each in after) == -(-total // 2)
+
+
+def test_a_zombie_wakes_with_its_old_share_and_then_more_fail_than_there_are_standbys(train):
+    cues = "stop:pass:0:3", "wake:pass 3:2:3", "await:update:1:4", "cut:pass:2:7"
+    done = train(SHARED, 7, 12, *cues, "kill:pass:1:9", "kill:pass:2:9")
+    assert {end["batches"] for end in done.ends} == {12 * 7} and "node0" not in done.named
 
 
 def test_buffers_end_as_under_ddp_with_no_standby(train):
@@ -211,3 +226,14 @@ def test_a_script_that_divides_its_data_by_replica_is_refused_at_its_start(job, 
     done = job(DIVIDES, how, flags=["--standby=1", "--spares=2"])
     assert done.status != 0 and "job.sampler(dataset, batch_size)[step.batch]" in done.output
     assert not done.told("Verdict") and not any(each["committed"] for each in done.notes)
+
+
+def test_a_rehearsal_takes_a_seated_replica_and_sees_it_return_as_the_standby(job):
+    script = """
+        job.track(model, optimizer)
+        for step in job.steps(1000):
+            with step:
+                model(torch.ones(2) * step.batch).sum().backward()
+    """
+    done = job(script, flags=["--standby=1", "--spares=2", "--rehearse"])
+    assert done.status == 0 and "replica 1 has rejoined" in done.output
