@@ -109,6 +109,13 @@ def test_a_wrong_shadow_is_tested_once_and_named_only_after_it_has_gone_on_missi
     assert job.memory.is_verified
 
 
+@pytest.mark.parametrize(("error", "named"), [(1.05, {4}), (0.0, set())], ids=["wrong", "idle"])
+def test_one_that_differs_from_the_first_step_is_named_unless_it_computes_nothing(error, named):
+    job = Shadowed(5, wrong(4, error), calibrates=False)
+    assert job.train() == sound(4)
+    assert convicted(job) == named and job.memory.is_verified == bool(named)
+
+
 def test_one_that_is_astray_is_tested_before_its_gradient_counts_in_a_seat():
     job = Shadowed(5, wrong(4, 1.05))
     job.train()

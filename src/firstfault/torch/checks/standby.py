@@ -35,7 +35,7 @@ def check_unverified(why: str, asks_for_batch: bool) -> None:
     if why.startswith(DIFFER):
         raise RefusalError(
             f"{why}. Unless a host is broken, the script divides its data by replica, as by "
-            f"job.replica or a DistributedSampler; {_BY_BATCH}"
+            f"job.replica, or computes otherwise when job.stands_by; {_BY_BATCH}"
         )
     if why and not asks_for_batch:
         raise RefusalError(f"the loop never reads step.batch, and {why}; {_BY_BATCH}")

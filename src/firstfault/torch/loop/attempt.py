@@ -69,7 +69,9 @@ class Attempt:
         seed_for("control", course.step, self._devices)
         randomness = Randomness.now(self._devices)
         self.randomness.restore(self._devices)
-        own = self._state.own.at_top() and course.own_of(first)[1]
+        # One that has just joined, or has only shadowed, may have no own state on record.
+        latest = max(sorted(course.last_batch), key=lambda replica: course.last_batch[replica][0])
+        own = self._state.own.at_top() and course.own_of(latest)[1]
         return Inputs(batch, randomness, own, [], share)
 
     def set_inputs(self, seed: int, is_checked: bool) -> int:
