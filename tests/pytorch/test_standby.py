@@ -116,7 +116,7 @@ def test_a_standby_takes_the_seat_in_the_next_step_and_the_lost_replica_returns_
 ):
     done = train(SCRIPT, 32, "kill:pass:0:3", "await:top:1:6")
     assert short(done, 2) == {3}
-    assert held(done).isdisjoint(range(12, 32))  # a shadow has made three patrols needless
+    assert held(done).isdisjoint(range(12, 32))  # by no patrol or checkpoint
     last = [each for each in done.notes if each.get("number") == 31]
     assert [each["members"] for each in last] == [[1, 2]] * 3
     assert {each["replica"]: each["stood_by"] for each in last} == {0: True, 1: False, 2: False}
@@ -124,7 +124,7 @@ def test_a_standby_takes_the_seat_in_the_next_step_and_the_lost_replica_returns_
     assert all(each["replica"] in each["members"] for each in committed if each["leads"])
     assert {each["replicas"] for each in committed} == {2}
     assert sum(end["own"] for end in done.ends) == done.ends[0]["used"]
-    assert list(tmp_path.glob("checkpoints/**/*30/next-0"))  # which only a seated writer leaves
+    assert list(tmp_path.glob("checkpoints/**/*30/next-0"))
 
 
 def test_a_shadow_covers_for_the_only_seated_replica(train):
@@ -159,7 +159,7 @@ def test_a_zombie_wakes_with_its_old_batch_while_the_standby_hangs_in_its_seat(t
 
 def test_unseeded_dropout_convicts_nobody_and_is_patrolled_as_without_a_standby(train):
     done = train(SCRIPT, 18, "unseeded", is_exact=False)
-    assert held(done) == {0, 8, 16} and not done.named and not short(done, 2)
+    assert held(done) == {0, 8, 10, 16} and not done.named and not short(done, 2)
 
 
 def test_a_shadow_finds_a_quiet_error_at_that_replicas_next_turn(train):

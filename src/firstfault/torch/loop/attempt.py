@@ -60,18 +60,15 @@ class Attempt:
         share = dealer.batches if dealer else ()
         return Inputs(self.batch, self.randomness, own.at_top(), items, share)
 
-    def control_inputs(self) -> Inputs:
-        """Every replica works out the same: the first one's batch, with random numbers for it."""
+    def control_inputs(self, first: int) -> Inputs:
+        """Every replica works out the same: that one's batch, with random numbers for it."""
         course, dealer = self._point.course, self._point.dealer
-        first = min(course.seats_now(self._job) or course.dealt)
         share = dealer.batches_of(first) if dealer else ()
         batch = next(iter(share), -1) if dealer else course.deal([first], self._job)[first]
         seed_for("control", course.step, self._devices)
         randomness = Randomness.now(self._devices)
         self.randomness.restore(self._devices)
-        # One that has just joined, or has only shadowed, may have no own state on record.
-        latest = max(sorted(course.last_batch), key=lambda replica: course.last_batch[replica][0])
-        own = self._state.own.at_top() and course.own_of(latest)[1]
+        own = self._state.own.at_top() and course.own_of(first)[1]
         return Inputs(batch, randomness, own, [], share)
 
     def set_inputs(self, seed: int, is_checked: bool) -> int:

@@ -13,7 +13,6 @@ from firstfault.torch.checkpoints.saving import Checkpoints
 from firstfault.torch.checks import division, standby
 from firstfault.torch.checks.clipping import Probes
 from firstfault.torch.checks.guards import Guards
-from firstfault.torch.checks.resume import RECORDS
 from firstfault.torch.checks.same_data import SameData, SameItems
 from firstfault.torch.checks.seal import Seal
 from firstfault.torch.checks.updates import Update, Updates
@@ -30,6 +29,10 @@ from firstfault.torch.state.randomness import Randomness
 from firstfault.torch.transport.averaging import Offer, Place
 from firstfault.torch.transport.runtime import Runtime
 
+# A script that changes tracked state in just such a step does so twice in each that runs a control.
+# Two are healed only if the rest are more.
+FEWEST_FOR_A_PAIR = 5
+
 
 class Ask(IntFlag):
     """What any rank may ask of all, with its vote on a step."""
@@ -38,6 +41,7 @@ class Ask(IntFlag):
     REFUSE = 2
     CONTROL = 4  # the next step is to begin with a patrol's control batch
     NO_CONTROL = 8  # a stream's items would have to be lent for that
+    NO_SHADOW = 16  # none can be counted on to confirm a gradient
 
 
 class Reports:
@@ -86,14 +90,29 @@ class Reports:
         asks = Ask.STOP * point.is_to_stop | Ask.REFUSE * is_refusing
         if point.numbers.wants_a_control(course.step, course.seats_now(self._runtime.job)):
             asks |= Ask.CONTROL
+        asks |= Ask.NO_SHADOW * (not point.numbers.trusts_shadows)
         return asks | Ask.NO_CONTROL * bool(self._state.own.streams)
 
-    def begin_a_patrol(self, attempt: Attempt) -> None:
-        """At a top. All ranks of a replica do so or none, since all took the same vote."""
+    def begin_with_a_control(self, attempt: Attempt) -> None:
+        """All do in a patrol, and two after a checkpoint. A replica's ranks took the same vote."""
         point, (step, flags), self._voted = self._point, self._voted, (-1, 0)
-        is_asked = step == point.course.step and flags & Ask.CONTROL and not flags & Ask.NO_CONTROL
-        if is_asked and point.numbers.is_verified and len(point.course.dealt) > 1:
-            point.numbers.begin_with_a_control(attempt.control_inputs(), point.digest_at_top())
+        course, seated = point.course, point.course.seats_now(self._runtime.job)
+        if step != course.step or flags & Ask.NO_CONTROL or not point.numbers.is_verified:
+            return
+        is_shadowed = 0 < len(seated) < len(course.dealt) and not flags & Ask.NO_SHADOW
+        is_paired = (
+            self._saves.is_due and len(course.dealt) >= FEWEST_FOR_A_PAIR and not is_shadowed
+        )
+        if len(course.dealt) < 2 or not (flags & Ask.CONTROL or is_paired):
+            return
+        # Only their own states are on record. The first is as a rule the checkpoint's writer.
+        counted = [
+            r for r in seated or course.dealt if course.last_batch.get(r, (-1,))[0] == step - 1
+        ]
+        chosen = counted if flags & Ask.CONTROL else counted[1:3]
+        if chosen and (flags & Ask.CONTROL or self._runtime.replica in chosen):
+            inputs = attempt.control_inputs(chosen[0])
+            point.numbers.begin_with_a_control(chosen[0], inputs, point.digest_at_top())
 
     def offer(
         self, step: Step, attempt: Attempt, parameters: list[torch.Tensor], own: bytes
@@ -147,8 +166,8 @@ class Reports:
         """
         point, course, average = self._point, self._point.course, self._point.take_average()
         view, is_saved = self._runtime.driver.view, self._checkpoints.has_begun(step.number)
-        if record := point.numbers.decided(is_saved, self._saves.vouched_at == step.number):
-            self._checkpoints.note_next(view, step.number, record, RECORDS[not is_saved])
+        if record := point.numbers.decided(is_saved):
+            self._checkpoints.note_next(view, step.number, record)
         self._check_standby(step)
         reports = dict(zip(decided.members, average.reports, strict=True))
         left_out = [replica for replica, report in reports.items() if report.place.is_left_out]

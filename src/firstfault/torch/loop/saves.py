@@ -16,7 +16,7 @@ class Saves:
     def __init__(self, runtime: Runtime, point: CommitPoint, checkpoints: Checkpoints) -> None:
         self._runtime, self._driver, self._point = runtime, runtime.driver, point
         self._checkpoints, self._state = checkpoints, point.state
-        self.vouched_at = -1  # the latest step for whose checkpoint twins leave their digests
+        self._vouched_at = -1  # the latest step for whose checkpoint twins leave their digests
         self.is_altered = False  # the state, by lines that ran after the script had left its loop
 
     @property
@@ -26,8 +26,8 @@ class Saves:
 
     def vouch(self) -> None:
         course = self._point.course
-        if len(course.dealt) > 1 and self.vouched_at != course.step:
-            self.vouched_at = course.step
+        if len(course.dealt) > 1 and self._vouched_at != course.step:
+            self._vouched_at = course.step
             with self._point.whole_state():
                 vouching.vouch(self._runtime, self._checkpoints, course, self._state)
 
@@ -53,7 +53,7 @@ class Saves:
             if path := state.not_finite():
                 return self._checkpoints.decline(step, f"{path} is not finite")
             course = replace(point.course, shared=dict(point.metrics), is_to_stop=point.is_to_stop)
-            course.learned = state.digest_of_learned() if step == self.vouched_at else b""
+            course.learned = state.digest_of_learned() if step == self._vouched_at else b""
             snapshot = partial(state.for_a_checkpoint, course)
             is_left_early = course.ending == "break"
             self._checkpoints.save(self._driver.view, step, snapshot, is_last, is_left_early)
