@@ -63,7 +63,9 @@ class Ordering:
     def settings(self) -> dict[str, Any]:
         kinds: list[tuple[str, Any]] = [(path, type(each)) for path, each in self.parts.items()]
         own = ((path, kind) for path, kind in kinds if parts.is_its_class(kind))
-        shared = [(f"{path}.{name}", v) for path, kind in own for name, v in vars(kind).items()]
+        members = ((path, *each) for path, kind in own for each in vars(kind).items())
+        # Python adds a class's `__annotations__` when it is first asked for them.
+        shared = [(f"{path}.{name}", v) for path, name, v in members if not name.startswith("__")]
         values = *shared, *self._values(), *self.variables().items()
         return {path: mark for path, v in values if (mark := _as_a_setting(v)) is not None}
 
