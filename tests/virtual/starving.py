@@ -33,6 +33,7 @@ AWAKE_S = 0.3  # at most, between two sleeps
 WRONG = (
     "blame:",
     "fault:",
+    "stuck:",
     "aside:",
     "dropped:",
     "scope:",

@@ -61,6 +61,14 @@ def test_ordering_by_timestamp(plant_in_rules, policy, earliest):
     assert caught(scenario, f"blames {earliest}, which had no fault")
 
 
+@pytest.mark.parametrize(("policy", "is_false"), [({}, True), ({"sit_out": False}, False)])
+def test_calling_a_job_stuck_that_trains_on_beside_a_real_fault(plant_in_rules, policy, is_false):
+    scenario = passing(fault("gpu_hang", "h3"), policy=policy)
+    stuck = {"outcome": "unattributed", "trouble": "stalled", "summary": "the job is stuck"}
+    plant_in_rules(lambda finding, _: replace(finding, hosts=(), **stuck))
+    assert caught(scenario, "stuck: verdict 1 calls the job stuck") == is_false
+
+
 def test_blaming_a_fault_that_came_after_its_symptom(plant_in_rules):
     scenario = passing(
         fault("rank_crash", "h2", id="first"),

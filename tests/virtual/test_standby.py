@@ -124,7 +124,14 @@ def test_a_shadow_shows_a_quiet_error_long_before_a_patrol_would(host, job):
     outcome = outcome_of(scene(wrong, job=JOB | job | {"pp": 1, "standby": 1}, duration_s=25))
     assert [each.hosts for each in outcome.verdicts] == [[host]] and outcome.violations == []
     assert outcome.cost.wrong_steps <= (4 if host == "h2" else 0)
-    assert outcome.cost.step_parts_s["patrols"] == 0
+    assert outcome.cost.step_parts_s["repeats"] == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is timed as any slow host is")
+def test_a_slow_shadow_holds_up_at_most_one_step():
+    slow = fault("straggler", "spare0", at_s=25.0)
+    outcome = play(slow, job=JOB | {"pp": 1, "standby": 1}, duration_s=90).outcome
+    assert sum(each > 11 for each in lengths_s(outcome)) <= 1
 
 
 # Planted bugs.
@@ -173,7 +180,7 @@ def test_a_calm_job_pays_for_its_checks_patrols_and_checkpoints():
     assert parts["checks"] == pytest.approx(costs.CHECKS_S) and 0 < parts["vote"] < 0.01
     assert parts["plain"] == pytest.approx(10 - costs.CHECKS_S, abs=0.01)
     assert cost.goodput == pytest.approx(parts["plain"] / sum(parts.values()), abs=1e-4)
-    assert 0 < 1 - cost.goodput - cost.overhead < 0.001 < parts["patrols"]  # that part is the saves
+    assert 0 < 1 - cost.goodput - cost.overhead < 0.001 < parts["repeats"]  # that part is the saves
 
 
 def test_an_unchanged_script_pays_nothing():
@@ -187,7 +194,7 @@ def test_goodput_falls_by_the_batches_and_the_time_that_a_fault_costs(job):
     whole, steps = calm.step_batches[0], len(hit.steps_at_s) - 1
     witness = not job
     kept = (sum(hit.step_batches[1:]) - witness) / (whole * steps)
-    in_time = steps * calm.cost.normal_step_s / hit.steps_at_s[-1]
+    in_time = steps * calm.cost.normal_step_s / (hit.steps_at_s[-1] + 7 * costs.WEIGHTS_S)
     assert kept * in_time < 0.98
     assert hit.cost.goodput == pytest.approx(calm.cost.goodput * kept * in_time, abs=0.005)
 

@@ -13,7 +13,13 @@ from firstfault.sim.checker.numbers import final_steps
 from firstfault.sim.checker.run import Run, Step
 from firstfault.sim.lost_time import Lag, schedule, undisturbed_twin
 from firstfault.sim.rank.batches import Batches
-from firstfault.sim.rank.costs import HELD_PASSES, PATROL_PASSES, SAVE_STEPS
+from firstfault.sim.rank.costs import (
+    HELD_PASSES,
+    PATROL_PASSES,
+    SAVE_STEPS,
+    SHARED_PORT_FACTOR,
+    passes_after_a_save,
+)
 from firstfault.sim.rank.workload import Workload
 from firstfault.sim.scenario import Scenario
 
@@ -27,7 +33,7 @@ class StepTime(NamedTuple):
     checks_s: float = 0.0
     vote_s: float = 0.0
     unexplained_s: float = 0.0  # more than in the twin: a larger tree, or the simulator's lateness
-    patrols_s: float = 0.0
+    repeats_s: float = 0.0  # of batches, in patrols and after checkpoints
     saves_s: float = 0.0
 
     @property
@@ -52,7 +58,12 @@ class Goodput:
         paid = (kept[-1].step - 1) // PATROL_STEPS * self._workload.checks_numbers
         lost_s = (self._lag.total_s() or 0.0) - paid * HELD_PASSES * self._pass_s
         whole = run.job.seats * (run.scenario.job.microbatches or 1)
-        batches = sum(map(run.batches_in, kept[1:])) - self._witnesses(kept)
+        joiners = _joiners(kept)
+        unpaid_s = self._workload.costs.weights_s * (SHARED_PORT_FACTOR - 1)
+        lost_s += sum(map(bool, joiners)) * unpaid_s
+        # A real joiner first repeats a twin's batch. So does a simulated one, in a job that deals.
+        witnesses = 0 if run.global_batches or run.job.standby else sum(joiners)
+        batches = sum(map(run.batches_in, kept[1:])) - witnesses
         return batches / whole * step.plain_s / ((kept[-1].step - 1) * sum(step) + lost_s)
 
     def _elastic_step(self) -> StepTime:
@@ -64,25 +75,22 @@ class Goodput:
         is_even = not (scenario.timing.uneven or scenario.timing.trace)
         vote_s = _vote_s(twin)
         unexplained_s = max(lag.overhead_s + shorter_s, -vote_s) if is_even else 0.0
-        if self._run.job.dp > 1 and not self._shadows_patrol():
-            self._pass_s = passes_s * _longest_share(scenario)
+        job, pass_s = self._run.job, passes_s * _longest_share(scenario)
+        has_shadows = seats.matter(job, self._run.global_batches)
+        if job.dp > 1 and not (has_shadows and job.seats <= job.standby * PATROL_STEPS):
+            self._pass_s = pass_s
+        repeats_s = PATROL_PASSES * self._pass_s / PATROL_STEPS
+        repeats_s += passes_after_a_save(job.dp, has_shadows) * pass_s / SAVE_STEPS
         return StepTime(
             lag.normal_step_s - costs.checks_s - vote_s - unexplained_s, costs.checks_s, vote_s,
-            unexplained_s, PATROL_PASSES * self._pass_s / PATROL_STEPS, costs.save_s / SAVE_STEPS,
+            unexplained_s, repeats_s, costs.save_s / SAVE_STEPS,
         )  # fmt: skip
 
-    def _shadows_patrol(self) -> bool:
-        job = self._run.job
-        has_shadows = seats.matter(job, self._run.global_batches)
-        return has_shadows and job.seats <= job.standby * PATROL_STEPS
 
-    def _witnesses(self, steps: list[Step]) -> int:
-        """A real replica that has been away first repeats a twin's batch, in place of its own."""
-        run = self._run
-        if run.global_batches or run.job.standby:  # a simulated joiner then has no share either
-            return 0
-        pairs = pairwise(steps)
-        return sum(len({*b.members} - {*a.members}) for a, b in pairs if a.lineage == b.lineage)
+def _joiners(steps: list[Step]) -> list[int]:
+    """How many replicas have copied the state for each step."""
+    pairs = (pair for pair in pairwise(steps) if pair[0].lineage == pair[1].lineage)
+    return [len({*after.members} - {*before.members}) for before, after in pairs]
 
 
 def _longest_share(scenario: Scenario) -> float:

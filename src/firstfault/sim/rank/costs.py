@@ -16,6 +16,9 @@ FORM_S, MAX_FORM_SHARE = 0.7, 0.35
 # Estimated from the port's rate: a ring's two passes over the gradients, one over the state, and
 # one over the weights, without which a joiner cannot start.
 SUM_S, COPY_S, WEIGHTS_S = 0.24, 0.88, 0.12
+# Estimated: a real joiner's weights come by TCP, so all eight ranks' through one port. Goodput is
+# charged the difference at each rejoin. Lost time is not.
+SHARED_PORT_FACTOR = 8
 # Measured on an H200: a step's checks and copies took 268 ms for 5.25 GB of gradients.
 CHECKS_S = 0.268 * 6 / 5.25
 # Estimated: the writer copies its state to the host at 50 GB/s, and twins twice hash theirs at
@@ -26,6 +29,11 @@ SAVE_STEPS = 100  # the default of `firstfault.torch.join`
 # Counted from the code: a patrol begins its step with one more pass, unless shadows have done its
 # work. A simulated rank that checks its numbers holds the step instead, which takes two.
 PATROL_PASSES, HELD_PASSES = 1, 2
+
+
+def passes_after_a_save(replicas: int, has_shadows: bool) -> int:
+    """Counted from the code: a twin repeats the writer's next batch, unless a shadow has."""
+    return 0 if has_shadows or replicas == 1 else 1 if replicas >= 5 else 2
 
 
 class Costs(NamedTuple):
