@@ -37,6 +37,7 @@ class Orders:
             self._restore(first)
             draw(0)
             after = draws_of(sampler)
+            self._restore(first)
         self.needs_evaluations = digests.of_tree(after[0]) != digests.of_tree(first[0])
         has_moved_its_own = not all(map(torch.equal, after[1], first[1]))
         is_seeded_anew = hasattr(sampler, "set_epoch")
