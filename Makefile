@@ -61,7 +61,7 @@ $(VENV)/.installed: pyproject.toml | $(BIN)/pip
 	touch $@
 
 $(VENV)/.installed-test: pyproject.toml | $(BIN)/pip
-	$(BIN)/pip install -q -e ".[test,lint,torch,transformers,lightning,etcd]" torch==2.13.0
+	$(BIN)/pip install -q -e ".[test,lint,torch,transformers,lightning,megatron,etcd]" torch==2.13.0
 	touch $@
 
 $(TORCH_VENV)/.installed: pyproject.toml
