@@ -1,0 +1,52 @@
+"""Megatron-Core knows only GPUs. Without one, importing this makes the CPU answer to "cuda"."""
+
+from contextlib import nullcontext
+from unittest.mock import Mock
+
+import torch
+
+
+def on_host(make):
+    def made(*arguments, **options):
+        return make(*arguments, **options | {"device": "cpu"})
+
+    return made
+
+
+def type_name(tensor, *arguments, plain=torch.Tensor.type):
+    return plain(tensor, *arguments) if arguments else plain(tensor).replace(".", ".cuda.")
+
+
+if not torch.cuda.is_available():
+    torch.compile = lambda function, **_: function  # its fused kernels would need a compiler
+    for name in ("tensor", "zeros", "ones", "empty", "arange"):
+        setattr(torch, name, on_host(getattr(torch, name)))
+    torch.Tensor.type, torch.Tensor.cuda = type_name, lambda tensor, *_, **__: tensor
+    vars(torch.cuda).update(
+        current_device=lambda: "cpu",
+        is_current_stream_capturing=bool,
+        synchronize=lambda *_: None,
+        manual_seed=torch.default_generator.manual_seed,
+        get_rng_state=torch.get_rng_state,
+        FloatTensor=torch.FloatTensor,
+        Stream=Mock(),
+        current_stream=Mock(),
+        stream=nullcontext,
+    )
+    from megatron.core.tensor_parallel import random
+
+    random._get_cuda_rng_state = lambda **_: torch.get_rng_state()
+    random._set_cuda_rng_state = lambda state, **_: torch.set_rng_state(state)
+
+    # In place of a fused Adam, Megatron uses PyTorch's. Its load then lacks each parameter's step.
+    from megatron.core.optimizer import DistributedOptimizer
+
+    def set_states(
+        self, parameter, tensors, plain=DistributedOptimizer._set_main_param_and_optimizer_states
+    ):
+        group, order = self.model_param_group_index_map[parameter]
+        state = self.optimizer.state[self.optimizer.param_groups[group]["params"][order]]
+        state["step"] = state["step"].clone()
+        plain(self, parameter, tensors | {"step": state["step"]})
+
+    DistributedOptimizer._set_main_param_and_optimizer_states = set_states
