@@ -198,11 +198,19 @@ save_and_requeue() { # within Slurm's KillWait, of which the requeue needs a lit
   if ((restarts)); then scontrol requeue "$own"; fi
 }
 
+export REQUEUED="Slurm requeued the job after its first node was lost, and restarts is 0"
+
 # With this script's node lost, nobody else records a cancellation or the time limit.
 # shellcheck disable=SC2317
 stop_if_headless() {
-  [[ $(record "$SLURM_JOB_ID") =~ JobState=(COMPLETING|CANCELLED|TIMEOUT).*BatchHost=([^[:space:]]+) &&
+  local shown
+  shown=$(record "$SLURM_JOB_ID")
+  [[ $shown =~ JobState=(COMPLETING|CANCELLED|TIMEOUT).*BatchHost=([^[:space:]]+) &&
     $(scontrol show node "${BASH_REMATCH[2]}") == *State=DOWN* ]] || return 0
+  # A job that Slurm requeues is completing too, and nobody has asked for that end.
+  if [[ $shown =~ [[:space:]]Restarts=([0-9]+) ]] && ((BASH_REMATCH[1] > ${SLURM_RESTART_COUNT:-0} && !restarts)); then
+    reason=$REQUEUED
+  fi
   stop_now
 }
 
@@ -253,7 +261,7 @@ task() {
 
 # Slurm also requeues a job when this script's node reboots. Only then is the mark left behind.
 if ((${SLURM_RESTART_COUNT:-0} && !restarts)) && [[ -e $mark ]]; then
-  reason="Slurm requeued the job after its first node was lost, and restarts is 0"
+  reason=$REQUEUED
 fi
 make_way
 if [[ $reason ]]; then give_up "$reason"; fi
