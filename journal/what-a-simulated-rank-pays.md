@@ -31,4 +31,4 @@ The vote's cost is measured, as the difference between two runs of the undisturb
 
 - A real joiner's weights come by TCP through the host's one address. That is about 0.96 s, where the simulated rank takes 0.12 s at a port of its own. Goodput is charged the difference at each rejoin, and lost time is not. Both figures are estimates from the port's rate.
 - A sum that is repeated after a regroup does not pay for its checks again.
-- Without a standby or a global batch, a simulated joiner's first batch counts. A real one's is a check, so goodput leaves it out.
+- With no standby, global batch or wrong numbers, a simulated joiner's first batch counts. A real one's is a check, so goodput leaves it out.

@@ -37,16 +37,18 @@ def test_a_host_that_passes_its_tests_is_not_set_aside_for_one_verdict():
     assert "h2" not in outcome.final.hosts
 
 
-@pytest.mark.parametrize("size", ["nan", "spike"])  # a simulated rank is no witness
+@pytest.mark.parametrize("size", ["nan", "spike", "quiet"])
 @pytest.mark.parametrize("is_broken", [True, False])
 def test_its_second_try_spoils_no_step_and_shows_whether_it_is_broken(size, is_broken):
-    lasts = {} if is_broken else {"for_s": 20.0}
+    found_s = 120.0 * (size == "quiet")  # by a patrol
+    lasts = {} if is_broken else {"for_s": found_s + 20}
     wrong = fault("wrong_numbers", "h2", size=size, hides=True, **lasts)
-    tables = {"job": ONE_HOST_EACH | {"spares": 1}, "duration_s": 70}
-    outcome = played(wrong, fault("gpu_fatal", "h0", at_s=40.0), **tables)
+    tables = {"job": ONE_HOST_EACH | {"spares": 1}, "duration_s": found_s + 70}
+    outcome = played(wrong, fault("gpu_fatal", "h0", at_s=found_s + 40), **tables)
+    first_try = played(wrong, **tables | {"duration_s": found_s + 39}) if found_s else None
     assert outcome.final.aside == ["h0", "h2"][: 1 + is_broken]
     assert ("h2" in outcome.final.hosts) != is_broken
-    assert outcome.cost.wrong_steps == 0
+    assert outcome.cost.wrong_steps == (first_try.cost.wrong_steps if first_try else 0)
 
 
 def test_in_a_pipeline_the_replica_is_suspected_and_a_diagnosis_finds_the_host():

@@ -61,8 +61,9 @@ class Goodput:
         joiners = _joiners(kept)
         unpaid_s = self._workload.costs.weights_s * (SHARED_PORT_FACTOR - 1)
         lost_s += sum(map(bool, joiners)) * unpaid_s
-        # A real joiner first repeats a twin's batch. So does a simulated one, in a job that deals.
-        witnesses = 0 if run.global_batches or run.job.standby else sum(joiners)
+        # A real joiner first repeats a twin's batch. So does a simulated one, in these jobs.
+        has_them = run.global_batches or run.job.standby or self._workload.checks_numbers
+        witnesses = 0 if has_them else sum(joiners)
         batches = sum(map(run.batches_in, kept[1:])) - witnesses
         return batches / whole * step.plain_s / ((kept[-1].step - 1) * sum(step) + lost_s)
 

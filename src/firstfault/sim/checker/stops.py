@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from firstfault import records
 from firstfault.sim import faults
 from firstfault.sim.checker.laggards import laggards
+from firstfault.sim.checker.numbers import miscalculating
 from firstfault.sim.checker.run import Decision, Injected, Run
 from firstfault.sim.checker.verdicts import (
     BLOCKS,
@@ -23,7 +24,7 @@ from firstfault.sim.checker.verdicts import (
     longest_pass_s,
     served,
 )
-from firstfault.sim.history import Disturbed, Starved
+from firstfault.sim.history import Disturbed, Exited, Starved
 
 # A replica has shown that a fault is behind it once it has committed this many steps. The first
 # may be one that was already decided when the fault began.
@@ -178,6 +179,11 @@ def _stops(run: Run, made: Decision) -> Iterator[_Stop]:
             yield _Stop({paused.pause.replica}, paused.at_s, paused.until_s)
         elif not paused.pause.declared and outlasts_the_time_out(paused.at_s, paused.until_s):
             yield _Stop(everyone, paused.at_s, paused.until_s)
+    wrong = miscalculating(run, made.at_s)
+    for exited in run.history.of(Exited) if wrong else ():  # as a witness that differs does
+        replica = run.topology.replica(exited.ranks[0])
+        if exited.host in wrong and exited.generation == made.before.generation(replica):
+            yield _Stop({replica}, exited.at_s - run.zero_s, math.inf)
     for outside in run.history.of(Disturbed):
         yield _Stop(served(run, made.before, outside.hosts), -math.inf, math.inf)
     for starved in run.history.of(Starved):

@@ -4,7 +4,7 @@
 global batch, a share is one number: that of the replica whose batch it is.
 """
 
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -41,7 +41,7 @@ class Batches:
         self.course = Course(_everyone(job.dp), seated)
         self.share: Share = (replica,)  # what its gradient is of
         self._step, self._is_shadow = 0, False
-        self.principal = -1  # of a shadow with no seat, for as long as their shares are the same
+        self.principal = -1  # of a shadow or a witness, for as long as their shares are the same
         self._dealt: Share | None = None  # to take its place, once the driver says so
         self._keeps = False  # its gradient counted when that was dealt
         self._first = -1, -1  # the latest group, and its first step
@@ -53,21 +53,29 @@ class Batches:
     def load(self, data: bytes) -> None:
         self.course = msgspec.msgpack.decode(data, type=Course)
 
-    def open(self, step: int) -> None:
-        """A replica with no share repeats another's, as a real joiner does."""
+    def open(self, step: int, is_new: bool = False) -> None:
+        """A replica with no share repeats another's. So does a new process, as a *witness*."""
         job, (members, seated), of = self._job, self.course, self._replica
         if seated:
             of = seats.principal(job, seated, of, step)
+        elif (is_new or self.total) and of not in members:
+            of = members[0]
         if not self.total:
             self.share = (of,)
         elif seated:
             self.share = seats.opening(seated, job.seats, self.total)[of]
         else:
-            opening = shares.opening(members, job.dp, self.total)
-            of = of if of in opening else members[0]
-            self.share = opening[of]
+            self.share = shares.opening(members, job.dp, self.total)[of]
         self._step, self._is_shadow, self._dealt = step, of != self._replica, None
-        self.principal = of if seated and self._is_shadow else -1
+        self.principal = of if self._is_shadow else -1
+
+    @property
+    def is_witness(self) -> bool:
+        return self._is_shadow and not self.course.seated
+
+    def stop_witnessing(self) -> None:
+        """It has been told to run its own batch, since no other replica is left to."""
+        self.share, self._is_shadow = () if self.total else (self._replica,), False
 
     def load_of(self, share: Share) -> float:
         """How long a round of it takes, beside a step with no standby and nobody away."""
@@ -91,12 +99,16 @@ class Batches:
     def shadows(self, present: tuple[int, ...]) -> bool:
         return self._is_shadow and bool(self.course.seated) and not self.counts(present)
 
-    def decided(self, members: tuple[int, ...], joined: tuple[int, ...]) -> Share | None:
+    def decided(
+        self, members: tuple[int, ...], joined: tuple[int, ...], witnesses: Container[int] = ()
+    ) -> Share | None:
         """Returns whose batches the step has trained, where its members do not say."""
         job, seated = self._job, self.course.seated
         self.course = Course(members, seated and _seated_after(job, seated, members, joined))
-        if self.total or not seated:
+        if self.total or not (seated or witnesses):
             return None
+        if not seated:
+            return tuple([each for each in members if each not in witnesses])
         return tuple(sorted(_counted(job, seated, members, self._step).values()))
 
     # Dealing anew, within a step.

@@ -1,7 +1,7 @@
 """A simulated rank's checks on its twins' numbers, by the same review as a real rank's.
 
 The toy model's gradient is one integer, which has no size. So each result also has a measure, drawn
-from its right value, and scaled by whatever error it holds. There is no calibration or witness.
+from its right value, and scaled by whatever error it holds. There is no calibration.
 """
 
 from collections.abc import Container
@@ -57,7 +57,10 @@ class Checks:
         self._kept: dict[int, _Result] = {}
         self._own, self._is_mended = _Result(0, b""), False
         self._own_error: Size | None = None
-        self.is_spoiled = False  # the latest sum
+        self.is_new = self._is_back = False  # as in a `Summary`
+        # Of the latest sum.
+        self.is_spoiled = self.has_failed = self._is_proved = False
+        self.witnesses: set[int] = set()
         # Seams for faults.
         self.error: Error | None = None
         self.bad_batches: dict[int, Size] = {}  # by step. Each is one replica's
@@ -68,13 +71,23 @@ class Checks:
 
     def decided(self) -> None:
         self._memory = replace(self._memory, shadowing=self._shadowing)
+        self.is_new &= not self._is_proved
+
+    @property
+    def is_on_trial(self) -> bool:
+        """It has the job's state, but has yet to show that it trains alike."""
+        return self.is_new and not self._is_back
+
+    def copied(self, has_trained: bool, has_missed: bool) -> None:
+        self._is_back = has_trained and (self._is_back or not self.is_new)
+        self.is_new |= has_missed or not has_trained
 
     def dump(self) -> bytes:
         return msgspec.msgpack.encode(self._memory.shadowing)
 
     def load(self, data: bytes) -> None:
         self._shadowing = msgspec.msgpack.decode(data, type=Shadowing)
-        self.decided()
+        self._memory = replace(self._memory, shadowing=self._shadowing)
 
     def forget(self, replicas: Container[int]) -> None:
         """Their shares may have changed. Its own latest result stands."""
@@ -118,16 +131,26 @@ class Checks:
     ) -> dict[int, bytes]:
         own, is_shadow = Measure.decode(self._own.measure), batches.shadows(present)
         counts = batches.counts(present) and self._replica not in doubt.left_out
-        shown = tuple(self._results) if doubt.repeats or batches.course.seated else ()
         summary = Summary(
-            to_bytes(own.norms), to_bytes(own.peaks), ROUGH_NOISE, shown, tuple(self._kept),
+            to_bytes(own.norms), to_bytes(own.peaks), ROUGH_NOISE,
+            self._shown(doubt, batches), tuple(self._kept),
+            is_new=self.is_new, is_back=self._is_back, is_witness=batches.is_witness,
             is_mended=self._is_mended, standing=self.losses.standing(self._step),
             slips=self.losses.slips(self._step),
-            is_idle=not (is_shadow or batches.counts(present)), is_shadow=is_shadow,
+            is_idle=not batches.share, is_shadow=is_shadow,
             principal=batches.principal if is_shadow else -1,
         )  # fmt: skip
         said = _Said(summary, self._kept, weights, counts and self._own.is_wrong)
         return {self._replica: msgspec.msgpack.encode(said)}
+
+    def _shown(self, doubt: Doubt, batches: Batches) -> tuple[tuple[int, bytes], ...]:
+        """A witness's own results are of the batch of the last step's lowest replica."""
+        own, course = self._replica, batches.course
+        results = self._results if doubt.repeats else [(own, self._own.measure)]
+        if batches.is_witness:
+            named = ((batches.principal if of == own else of, each) for of, each in results)
+            return tuple(each for each in named if each[0] >= 0)
+        return tuple(results) if doubt.repeats or course.seated or own == course.members[0] else ()
 
     def review(self, step: int, told: dict[int, bytes], known: Doubt) -> tuple[Doubt, int]:
         """Returns what it doubts, and the gradient to offer from now on."""
@@ -139,6 +162,10 @@ class Checks:
         review = Review(step, {r: each.summary for r, each in said.items()}, self._memory, known)
         batches = {replica: step * self._dp + replica for replica in said}
         self.losses.note(review, step, batches, lambda _: "weight")
+        self.witnesses = {r for r, each in said.items() if each.summary.is_witness}
+        self._is_proved = self._replica in review.proved
+        has_a_second_try = self._is_back and self._replica in self.witnesses
+        self.has_failed = self._replica in review.failed and not has_a_second_try
         if (twin := review.mends.get(self._replica)) is not None:
             self._own, self._is_mended = said[twin].kept[self._replica], True
         if review.doubt == known:  # it keeps nothing else, since no joiner would be sent it

@@ -139,6 +139,8 @@ class Rank:
             comparisons=process.checks.losses.latest if process.checks else (),
         )  # fmt: skip
         progress = self._driver.progress(own)
+        if process.checks and process.checks.is_on_trial:
+            progress = replace(progress, trained=False)
         if progress.awaits and process.is_parked and not background.is_long_wait:
             progress = replace(progress, awaits=())
         if background.twins.is_mismatched and progress.pending:

@@ -55,6 +55,7 @@ class Process:
         self.batches = Batches(job, self.driver.replica, microbatches)
         self.checks: Checks | None = None
         self.left_out: frozenset[int] = frozenset()  # of that sum
+        self.has_stepped = False
         self.has_differed = False  # from its twins, in this step
         self.effects: list[Effect] = []
         self.wake_at = now.mono_s
@@ -99,8 +100,10 @@ class Process:
     def dump(self) -> bytes:
         return b"%d" % self.weights
 
-    def dump_rest(self) -> dict[int, bytes]:
-        """What a joiner needs beside the weights, in a job that deals or seats."""
+    def dump_rest(self) -> dict[int, bytes] | None:
+        """What a joiner needs beside the weights, in a job that deals, seats or checks."""
+        if self.batches.is_plain and not self.checks:
+            return None
         return {0: self.batches.dump(), 1: self.checks.dump() if self.checks else b""}
 
     def load_rest(self, rest: dict[int, bytes]) -> None:
@@ -132,6 +135,11 @@ class Process:
             yield
         self.is_parked = False
         return self.answer
+
+    def die_of(self, error: str) -> None:
+        self.log(self.printer.raised(error))
+        self.effects.append(self.resets())
+        self.exit(1)
 
     def exit(self, code: int) -> None:
         self.effects.append(Exit(code))

@@ -106,19 +106,24 @@ class Trainer:
 
     def _decided(self, answer: effects.Decided, members: tuple[int, ...]) -> Share | None:
         process = self._process
-        batches = process.batches.decided(members, answer.joined)
+        process.has_stepped, witnesses = True, process.checks.witnesses if process.checks else ()
+        batches = process.batches.decided(members, answer.joined, witnesses)
         self._driver.seat(process.batches.course.seated)
         if process.checks:
             process.checks.decided()
+            process.changes += 1
             if process.checks.is_spoiled:
                 process.effects.append(Spoiled(self._driver.view.lineage, answer.step))
         return batches
 
     def _repeat(self, order: effects.Redo) -> Work[None]:
-        self._due_s = self._process.now.mono_s
+        process, self._due_s = self._process, self._process.now.mono_s
         for repeat in order.repeats:
             if repeat.of != self._worker.replica:
                 yield from self._attempt(order.step, repeat.of)
+            elif process.checks and process.batches.is_witness:
+                process.checks.drop_own()
+                process.batches.stop_witnessing()
 
     def _do_more(self, step: int) -> Work[None]:
         """The batches that it has been dealt go through the pipeline in a round of their own."""
@@ -144,7 +149,7 @@ class Trainer:
         step_s, is_warm_up = process.job.timing.step_s, getattr(answer, "warm_up", False)
         if process.checks:
             process.checks.begin()
-        process.batches.open(step)
+        process.batches.open(step, bool(process.checks and process.checks.is_new))
         if process.has_differed:
             process.has_differed, self._joined_at = False, step
         process.is_warming_up, self._due_s = is_warm_up, process.now.mono_s
@@ -388,8 +393,5 @@ class Trainer:
             yield
 
     def _raise(self, error: str) -> Work[None]:
-        process = self._process
-        process.log(process.printer.raised(error))
-        process.effects.append(process.resets())
-        process.exit(1)
-        yield from process.idle()
+        self._process.die_of(error)
+        yield from self._process.idle()

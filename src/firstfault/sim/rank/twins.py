@@ -24,6 +24,7 @@ ABORT_SHARE = 0.5  # of the time to form a group goes on ending the last, before
 
 _Job = Generator[float, None, None]  # yields when it next wants to run
 _Key = tuple[str, int]  # a channel and a seq
+WITNESS_ERROR = "firstfault.torch.WitnessError: this process does not compute as its twins do"
 _FOR_ALL = -1  # in place of the replica that has said something
 
 
@@ -113,9 +114,7 @@ class Twins:
         total *= counts and self._driver.replica not in left_out
         yield from self._spend(self._reduce_s)
         if process.checks and not (route.ends or process.checks.may_train_alone(asked.step)):
-            process.log(process.printer.raised(f"RuntimeError: {ALONE}"))
-            process.effects.append(process.resets())
-            process.exit(1)
+            process.die_of(f"RuntimeError: {ALONE}")
             return
         if process.checks:
             own = process.checks.say(asked.doubt, process.weights, process.batches, present)
@@ -137,6 +136,9 @@ class Twins:
         if process.checks:
             doubt, process.gradient = process.checks.review(asked.step, said, asked.doubt)
             process.left_out, process.changes = asked.doubt.left_out, process.changes + 1
+            if process.checks.has_failed:
+                process.die_of(WITNESS_ERROR)
+                return
         process.asked += self._driver.reduced(asked.group, digest, doubt=doubt)
 
     def _shares_fit(
@@ -192,7 +194,7 @@ class Twins:
             yield from self._spend(takes_s)
             while process.device_dead:
                 yield inf
-            rest = None if seq or asked.share or process.batches.is_plain else process.dump_rest()
+            rest = None if seq or asked.share else process.dump_rest()
             self._send(asked.group, (to,), (channel, seq), value, rest)
         process.asked += self._driver.served(asked.group, asked.to)
 
@@ -203,6 +205,8 @@ class Twins:
         first = pair_channel("copy", asked.donors[0], process.sender.rank), 0
         if rest := self._said.pop(first, None):
             process.load_rest(rest)
+        if process.checks:
+            process.checks.copied(process.has_stepped, has_missed=asked.step > process.step)
         process.load(asked.step, weights)
         process.copied_step = asked.step
         process.asked += self._driver.loaded(asked.group)
