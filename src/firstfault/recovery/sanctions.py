@@ -4,6 +4,7 @@
 |---|---|
 | Claims a `fault` | Is quarantined until it is released |
 | Is of a failed process | Gets a strike, and is quarantined at `max_strikes` |
+| Is of a witness that differed, on a host that has computed wrongly before | Is quarantined |
 | Is of a process that got SIGTERM | Stays in service |
 | Says silent, unplugged or rebooted | Is absent until it is heard and reached again |
 | Claims any other `origin` | Is a suspect until it passes a diagnosis |
@@ -27,6 +28,7 @@ from firstfault.recovery.state import JobState
 
 AGAIN = "not for the first time"
 
+_DIFFERS = "WitnessError"  # ends a new process that does not compute as its twins do
 _BY_RECORD: tuple[Trouble, ...] = ("broken", "crashed", "terminated", "lost", "raised", "recurring")
 _AWAY: tuple[Trouble, ...] = ("absent", "cut")
 
@@ -126,6 +128,9 @@ class Sanctions:
         if claim_of(finding) == "fault":
             return quarantine(host, summary, number)
         if (finding.trouble, finding.outcome) == ("crashed", "attributed"):
+            differs = finding.failure is not None and _DIFFERS in finding.failure.signature
+            if differs and self._was_an_origin(host, "wrong"):
+                return quarantine(host, f"{AGAIN}, {summary}", number)
             count, is_news = self.strikes(host) + 1, self._is_news(host, finding.failure)
             is_out = is_news and count >= self._state.job.policy.max_strikes
             return quarantine(host, f"strike {count}: {summary}", number) if is_out else None
@@ -134,13 +139,14 @@ class Sanctions:
         is_absent = finding.trouble in OUTAGES and finding.outcome == "attributed"
         return Aside("absent" if is_absent else "suspect", summary, number, True, counts)
 
-    def _was_an_origin(self, host: str) -> bool:
+    def _was_an_origin(self, host: str, of: Trouble | None = None) -> bool:
         """Beyond doubt. An ambiguous verdict may have been another suspect's, test it as we may."""
         recent = (x for x in self._standings.of(host, "origin") if x.wall_ns >= self._oldest_ns)
         verdicts = (
             self._state.incidents.peek(x.incident - 1).verdict for x in recent if x.incident
         )
         findings = (finding for each in verdicts for finding in each.findings)
+        findings = (each for each in findings if of in (None, each.trouble))
         return any(host in each.hosts and each.outcome != "ambiguous" for each in findings)
 
     def _is_shared(self, host: str, verdict: Verdict) -> bool:
