@@ -66,7 +66,8 @@ class RankShell:
             process=secrets.randbits(62), host=assignment.host, now=self._clock.now(),
             workload=around.setting.workload, cascade_s=self._scenario.clock.cascade_ms / 1000,
         )  # fmt: skip
-        self._alarm = Alarm(self._wake)
+        self._alarm, self._due_s = Alarm(self._wake), self._core.wake_at
+        self._gpu = gpu_address(assignment.local_rank)
         is_timed = self._client and assignment.local_rank == job.ranks_per_host - 1
         self._watch = (
             RankWatch(assignment.host, around.recorder, around.tally) if is_timed else None
@@ -113,6 +114,7 @@ class RankShell:
             powered = self._queued is None
             self._carry_out([*([self._core.resets()] if powered else []), effects.Exit(-9)])
         elif name == "stop" and self._queued is None:
+            self._publish()
             self._queued, self._paused_at_s = deque(maxlen=MAX_QUEUED_INPUTS), time.monotonic()
         elif name == "continue" and self._queued is not None:
             queued, self._queued = self._queued, None
@@ -139,7 +141,7 @@ class RankShell:
 
     def _wake(self) -> None:
         if self._watch and self._queued is None:
-            self._watch.woke("rank_late", self._core.wake_at)
+            self._watch.woke("rank_late", self._due_s)
         self._apply(self._core.tick)
 
     def _read_view(self) -> None:
@@ -154,7 +156,7 @@ class RankShell:
 
     def _running_now(self) -> Now:
         """A rank that its machine did not run has really stopped, and the checks must know."""
-        now, due_s = self._clock.now(), self._core.wake_at
+        now, due_s = self._clock.now(), self._due_s
         if now.mono_s - due_s > STARVED_S and due_s != self._starved_since_s:
             self._starved_since_s = due_s
             starved = seen.Starved(now.mono_s, (self._assignment.rank,), now.mono_s - due_s)
@@ -167,12 +169,13 @@ class RankShell:
                 self._fabric.post(self._assignment.host, effect.to, effect.message)
             else:
                 self._do(effect)
-        self._alarm.no_later_than(self._core.wake_at)
+        self._due_s = self._core.wake_at
+        self._alarm.no_later_than(self._due_s)
         if self._watch:
             self._watch.look(self._core)
-        if self._core.changes != self._published and not self._publishing:
-            self._publishing = True  # once for all the messages that arrive in this turn
-            self._loop.call_soon(self._publish)
+        if not self._publishing and self._core.changes != self._published:
+            self._publishing = True
+            self._around.publisher.add(self._publish)
 
     def _do(self, effect: effects.Effect) -> None:
         match effect:
@@ -236,7 +239,7 @@ class RankShell:
         if self._client:
             progress = self._core.progress()
             self._published_epoch = progress.epoch
-            self._client.publish(replace(progress, gpu=gpu_address(self._assignment.local_rank)))
+            self._client.publish(replace(progress, gpu=self._gpu))
 
     def _exit(self, code: int) -> None:
         self._publish()

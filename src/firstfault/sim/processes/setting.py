@@ -1,5 +1,6 @@
 """What every process of a share inherits, and what the tenants of one process have in common."""
 
+import asyncio
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -18,6 +19,9 @@ from firstfault.sim.processes.stopwatch import Tally
 from firstfault.sim.rank.workload import Workload
 
 GATHER_S = 0.02
+# Agents read a board twice a second, so most of what a rank could publish is never seen. One with a
+# process of its own may be stopped at any moment, and so may not wait.
+PUBLISH_SHARE = 0.005  # of a step
 
 
 class Setting:
@@ -35,6 +39,24 @@ class Setting:
         return self.folder / "hosts" / host / "kernel.log"
 
 
+class Publisher:
+    """Has a process's ranks publish together, once for all that has changed in `wait_s`."""
+
+    def __init__(self, wait_s: float) -> None:
+        self._wait_s = wait_s
+        self._due: list[Callable[[], None]] = []
+
+    def add(self, publish: Callable[[], None]) -> None:
+        if not self._due:
+            asyncio.get_running_loop().call_later(self._wait_s, self._publish)
+        self._due.append(publish)
+
+    def _publish(self) -> None:
+        due, self._due = self._due, []
+        for publish in due:
+            publish()
+
+
 @dataclass
 class Surroundings:
     """One process's view of the simulated world, and its line to the share."""
@@ -50,6 +72,13 @@ class Surroundings:
     @cached_property
     def recorder(self) -> Recorder:
         return Recorder(lambda observed: self.send(control.Report(observed)), GATHER_S)
+
+    @cached_property
+    def publisher(self) -> Publisher:
+        setting = self.setting
+        return Publisher(
+            PUBLISH_SHARE * setting.scenario.timing.step_s * bool(setting.layout.packs)
+        )
 
     @cached_property
     def tally(self) -> Tally:
