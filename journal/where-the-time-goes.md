@@ -210,3 +210,9 @@ rack's plan came after 109 s. In that period 39% of its time went on the rules' 
 
 **Overlapping storms made seven times the batches.** Their lines alternate between two epochs, and an agent sealed a batch at each change. So 28,000 came a second in place
 of 4,000, and each host's window of eight could not keep up.
+
+## The second questions
+
+3. Does the largest job pass, now that the decider ages what it hears by how far it has read, and walks the job less?
+4. Over 32 faults at 24,576 ranks, with a standby and two coordinators lost, what do the survivors lose, with and without a global batch?
+5. What do they lose over 32 faults at 131,072 ranks, and what is the goodput?
