@@ -1,5 +1,7 @@
 """A bundle as the verifier reads it, and what every shape of proof asks of it."""
 
+from functools import cached_property
+
 from firstfault.attribution.bundle import Bundle
 from firstfault.attribution.verdict import (
     FIRST_CLAIMING_RULES,
@@ -9,6 +11,7 @@ from firstfault.evidence.events import Event
 from firstfault.evidence.positions import Op, Position, Probe, Snapshot
 from firstfault.job import channels
 from firstfault.job.spec import MAX_STALL_LIMIT_S
+from firstfault.job.topology import Topology
 
 
 class Rejected(Exception):
@@ -55,6 +58,19 @@ class Evidence:
     def host(self, rank: int) -> str:
         require(0 <= rank < self.job.ranks, f"the job has no rank {rank}")
         return self.view.holder(self.job, rank // self.job.ranks_per_host)
+
+    def includes(self, channel: str, host: str) -> bool:
+        """It does not go through the members, since a vote's are the whole job."""
+        place, members = self._places.get(host), channels.members(channel)
+        ranks = () if place is None else Topology(self.job).ranks_at(place)
+        if any(rank in members for rank in ranks):
+            return True
+        require(channels.is_within(channel, self.job.ranks), f"{channel} is not of the job's ranks")
+        return False
+
+    @cached_property
+    def _places(self) -> dict[str, int]:
+        return self.view.places(self.job)
 
     def position(self, rank: int) -> Position | None:
         report = self.latest.get(self.host(rank))

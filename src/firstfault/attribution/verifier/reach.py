@@ -94,9 +94,5 @@ def check_paths(finding: Finding, proof: Proof, evidence: Evidence) -> None:
 def _shut_s(report: Snapshot, probe: Probe, evidence: Evidence) -> float:
     """The longest that a prober can vouch for: its probes, or a wait that is with their target."""
     waits = (p for p in report.positions if p.pending)
-    with_it = (
-        p.still_s
-        for p in waits
-        if any(evidence.host(rank) == probe.host for rank in channels.members(p.pending[0].channel))
-    )
+    with_it = (p.still_s for p in waits if evidence.includes(p.pending[0].channel, probe.host))
     return max(probe.for_s, *with_it, 0.0)
