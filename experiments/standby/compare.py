@@ -28,8 +28,8 @@ def train(folder: Path, case: str) -> None:
     import firstfault.torch
     from firstfault.rank import seats
 
-    if case == "shadow-4":  # the design that is not the default
-        seats.matter = lambda job, *_: job.standby > 0
+    if case == "share-4":  # which is the default only where it makes the longest share shorter
+        seats.matter = lambda *_: False
     each = CASES[case][1]
     job = firstfault.torch.join(folder / "checkpoints")
     torch.manual_seed(0)

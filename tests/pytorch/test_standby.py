@@ -174,7 +174,7 @@ def test_a_wrong_shadow_costs_one_test_and_only_it_is_named(train):
     assert len([each for each in again if 0 < each["number"] < 8]) == 2
 
 
-@pytest.mark.parametrize("total", [7, 2], ids=["all share", "one shadows"])
+@pytest.mark.parametrize("total", [7, 4], ids=["all share", "one shadows"])
 def test_kills_freezes_and_a_full_restart_keep_the_global_batch(train, total):
     cues = "kill:pass:0:3", "pause:update:1:15", "pause:pass:2:21"
     done = train(SHARED, total, 36, "awaits", *cues, "kill 30:update:*:33")

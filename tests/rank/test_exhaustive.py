@@ -229,6 +229,7 @@ def test_nor_any_in_which_more_fail_than_there_are_standbys():
     [
         ((3, 2, 3, 6), {"standby": 1}),
         ((3, 2, 3, 6), {"standby": 1, "batches": 2}),
+        ((3, 2, 3, 6), {"standby": 1, "batches": 4}),
         ((4, 1, 3, 6), {"standby": 2, "batches": 3}),
         ((3, 2, 3, 6), {"standby": 1, "batches": 5}),
     ],

@@ -3,6 +3,8 @@ from hypothesis import strategies as st
 
 from firstfault.job.spec import Job
 from firstfault.rank import seats
+from firstfault.rank.driver.doubt import NO_DOUBT
+from firstfault.rank.hand import Hand
 
 
 def job_of(dp, standby):
@@ -49,8 +51,39 @@ def test_shadows_come_to_every_seat_as_soon_as_they_can(dp, standby, start):
     assert seen == set(seated)
 
 
-def test_seats_matter_only_where_some_replica_would_have_no_part():
+def test_seats_matter_unless_every_replica_can_have_a_part_and_the_longest_is_then_shorter():
     job = job_of(4, 1)
-    assert [seats.matter(job, total) for total in (0, 4, 5)] == [True, True, False]
+    assert [seats.matter(job, total) for total in (0, 4, 5, 16, 17)] == [
+        True,
+        True,
+        False,
+        True,
+        False,
+    ]
     assert seats.matter(job, 64, deals_homes=True)
     assert not seats.matter(job_of(4, 0), 0)
+
+
+def dealt_anew(total, present, witness=None):
+    """What each of 4 + 1 replicas gains in step 0. One deal must do."""
+    job = job_of(4, 1)
+    hands = {replica: Hand(job, replica, total) for replica in present}
+    for hand in hands.values():
+        hand.open(0, total, (0, 1, 2, 3, 4), seats.first(job))
+
+    def do_fit():
+        said = {r: hand.say(r == witness, r in hand.shadows(present)) for r, hand in hands.items()}
+        return {hand.compare(said, NO_DOUBT)[0] for hand in hands.values()}
+
+    assert do_fit() == {False}
+    gained = {replica: hand.take_dealt() for replica, hand in hands.items()}
+    assert do_fit() == {True}
+    return gained
+
+
+def test_a_shadow_takes_its_part_of_a_lost_share_and_begins_again():
+    assert dealt_anew(16, (0, 2, 3, 4)) == {0: (5,), 2: (9,), 3: (13,), 4: None}
+
+
+def test_one_that_is_dealt_just_what_it_has_computed_counts():
+    assert set(dealt_anew(4, range(5), witness=0).values()) == {()}

@@ -34,10 +34,11 @@ class Hand(Struct):
     members: tuple[int, ...] = ()  # of the step before
     seated: seats.Seated = ()  # if the rest are shadows
     heard: dict[int, Share] = {}  # within this step
-    has_changed: bool = False  # likewise, its share. It is then nobody's shadow
+    is_dealt: bool = False  # likewise, another share or its principal's. It then shadows nobody
     first: tuple[int, int] = (-1, -1)  # the latest group, and its first step
     # What is to hold once the driver says so.
     dealt: Share = ()
+    is_to_count: bool = False
     is_to_deal_homes: bool = False
     is_to_begin_again: bool = False
 
@@ -51,7 +52,7 @@ class Hand(Struct):
 
     def open(self, step: int, total: int, members: tuple[int, ...], seated: seats.Seated) -> None:
         self.step, self.total, self.members, self.seated = step, total, members, seated
-        self.heard, self.has_changed = {}, False
+        self.heard, self.is_dealt = {}, False
         self.share = self.share_of(self.replica)
 
     def share_of(self, replica: int) -> Share:
@@ -68,7 +69,7 @@ class Hand(Struct):
     def shadows(self, present: Collection[int]) -> dict[int, int]:
         """As `seats.shadows`. Only its own entry is sure, since twins' shares may have changed."""
         found = seats.shadows(self.job, self.seated, present, self.step) if self.seated else {}
-        return {r: of for r, of in found.items() if r != self.replica or not self.has_changed}
+        return {r: of for r, of in found.items() if r != self.replica or not self.is_dealt}
 
     def is_due(self, order: Reduce) -> bool:
         """Whether twins must compare. In a group's later steps, the opening shares are right."""
@@ -91,24 +92,34 @@ class Hand(Struct):
         self.heard = self.heard | held
         sound = {replica: share for replica, share in held.items() if replica not in doubt.left_out}
         homes = doubt.deals_homes or any(each.deals_homes for each in said.values())
-        dealt = dict.fromkeys(held, ()) | (
-            shares.deal_homes(sound, self.job.seats, self.total)
-            if homes
-            else shares.deal(sound, self.total)
-        )
+        dealt = dict.fromkeys(held, ()) | self._deal(sound, homes)
+        if (
+            dealt != held and self.seated
+        ):  # a shadow that begins again takes no longer than the rest
+            free = (r for r, each in said.items() if each.computed and r not in held)
+            wider = self._deal(dict.fromkeys(set(free) - doubt.left_out, ()) | sound, homes)
+            dealt |= {
+                replica: share for replica, share in wider.items() if share or replica in held
+            }
         switching = [replica for replica, each in said.items() if each.deals_homes != homes]
         again = [r for r in switching if not self._stands(said[r].computed, dealt.get(r))]
         again = list(said) if doubt.anew > doubt.deals else again
         self.dealt, self.is_to_deal_homes = dealt.get(self.replica, self.share), homes
         self.is_to_begin_again = self.replica in again
+        self.is_to_count = self.replica in dealt and not own.counts
         return dealt == held and not (switching or again), changed + again
 
     def take_dealt(self) -> Share | None:
         """The places that it has gained, or None if it must begin again."""
         before, self.share, self.deals_homes = self.share, self.dealt, self.is_to_deal_homes
-        self.has_changed |= self.share != before
+        self.is_dealt |= self.share != before or self.is_to_count
         is_kept = self.share[: len(before)] == before and not self.is_to_begin_again
         return self.share[len(before) :] if is_kept else None
+
+    def _deal(self, held: Mapping[int, Share], homes: bool) -> dict[int, Share]:
+        if homes:
+            return shares.deal_homes(held, self.job.seats, self.total)
+        return shares.deal(held, self.total)
 
     def _stands(self, computed: Share, dealt: Share | None) -> bool:
         """Whether passes that knew of no homes have computed at most one, and stay at that."""

@@ -2,10 +2,11 @@
 
 Of `dp + k` replicas, at most `dp` are *seated*. The job's state lists them, in order.
 
-1. If a step has a part for every replica, all share it, and seats mean nothing.
+1. If a step is shorter when all replicas share it, they do, and seats mean nothing.
 2. Otherwise the seated replicas divide it. Each other one is a *shadow*: it computes the same as a
    seated one, its *principal*, which changes with each step. Its gradient does not count.
-3. A shadow whose principal is lost within the step *covers* for it, and then does count.
+3. A shadow whose principal is lost within the step *covers* for it, and then does count. Under a
+   global batch, any other drops its gradient if it is dealt a part of the lost share.
 4. Seats change only at a decided step. Whoever has one keeps it, so a joiner returns as a shadow.
 """
 
@@ -38,7 +39,9 @@ def after(
 
 def matter(job: Job, global_batches: int, deals_homes: bool = False) -> bool:
     """Whether a step has shadows. `global_batches` is 0 if each replica takes one batch."""
-    return job.standby > 0 and (deals_homes or global_batches < job.dp)
+    # A shadow saves the passes of the checks. journal/a-standby-shares-or-shadows.md compares both.
+    is_shorter = -(-global_batches // job.dp) < -(-global_batches // job.seats)
+    return job.standby > 0 and (deals_homes or not is_shorter or global_batches < job.dp)
 
 
 def is_seated(seated: Seated, replica: int) -> bool:
