@@ -19,7 +19,7 @@ from statistics import median
 REPLICAS, KILL_AT, FREEZE_AT = 4, 5, 22
 # A name: the standbys, and the microbatches of each replica, or 0 for `step.batch`.
 FAULTS = {"none": (0, 0), "shadow": (1, 0), "none-4": (0, 4), "share-4": (1, 4), "shadow-4": (1, 4)}
-CASES = FAULTS | dict.fromkeys(["hung", "slow", "wrong"], (1, 0))
+CASES = FAULTS | dict.fromkeys(["frozen", "slow", "wrong"], (1, 0))
 
 
 def train(folder: Path, case: str) -> None:
@@ -38,7 +38,7 @@ def train(folder: Path, case: str) -> None:
 
     def fail(number: int) -> None:
         mark = folder / f"fault-{number}"
-        due = {(KILL_AT, 1), (FREEZE_AT, 2)} if case in FAULTS else {(KILL_AT, REPLICAS)}
+        due = {(KILL_AT, 0), (FREEZE_AT, 2)} if case in FAULTS else {(KILL_AT, REPLICAS)}
         if (number, job.replica) in due and not mark.exists() and case not in ("slow", "wrong"):
             mark.touch()
             if case in FAULTS and number == KILL_AT:
