@@ -32,8 +32,8 @@ from firstfault.rank.folder import Fenced, Folder, Turn
 from firstfault.rank.lineages import Shape, Unusable, folder_of
 from firstfault.rank.routes import informs_store
 from firstfault.rank.run_folder import read_view
+from firstfault.torch.checkpoints.staging import Staging
 from firstfault.torch.refusal import RefusalError, is_of_the_host
-from firstfault.torch.state import memory
 from firstfault.torch.state.snapshot import Snapshot
 from firstfault.torch.transport.averaging import mean_metrics
 from firstfault.torch.transport.runtime import Runtime
@@ -83,6 +83,7 @@ class Checkpoints:
         self._opened: tuple[BinaryIO, int] | None = None
         self._files = ExitStack()
         self._saved_step: int | None = None
+        self._staging = Staging(runtime.job.ranks_per_host)
         self.doubted_step: int | None = None  # a twin may have saved it from a wrong state
         self._begun_step: int | None = None  # of the latest save
         self._is_at_an_end = False  # of a loop, so that a restart may need the one before
@@ -247,8 +248,10 @@ class Checkpoints:
             with self._starting(view):
                 self._folder.check_shared(view, self._assignment.generation)
             self._is_shared = True
-        if self.trouble and not self._runtime.driver.writes_checkpoints:
-            self._report("")
+        if not self._runtime.driver.writes_checkpoints:
+            self._staging.release()
+            if self.trouble:
+                self._report("")
         if not self._task.is_alive() and self._can_prune_further():
             self._begin(lambda: self._prune(view))
 
@@ -261,7 +264,7 @@ class Checkpoints:
         if self._saved_step == step:
             return self._runtime.tell(self._runtime.driver.saved, step, True)
         own, self._begun_step = state(), step
-        copy = None if is_last else memory.stage(own, self._runtime.job.ranks_per_host)
+        copy = None if is_last else self._staging.copy(own)
         if copy is None and self._runtime.driver.is_cleared(step):
             with self.on_storage():
                 return self._save(view, step, own.write, by_break)

@@ -18,15 +18,19 @@ _CGROUPS = Path("/sys/fs/cgroup")
 
 
 def stage(state: Snapshot, ranks_per_host: int) -> Snapshot | None:
-    """A copy from which a checkpoint is written meanwhile. None if the host has no room for it."""
+    """A copy that is sent while training goes on. None if the host has no room for it."""
     size = sum(tensor.nbytes for tensor in state.tensors)
-    if size * ranks_per_host > SHARE_OF_FREE_MEMORY * _free_bytes():
+    if not has_room(size, ranks_per_host):
         return None
     pieces = list(snapshot.pieces(state.tensors))
     whole = torch.empty(size, dtype=torch.uint8, device="cpu")
     pairs = list(zip(whole.split([len(piece) for piece in pieces]), pieces, strict=True))
     threads.over_memory(lambda pair: pair[0].copy_(pair[1]), pairs, size)
     return Snapshot(state.manifest, [whole])
+
+
+def has_room(size_bytes: int, ranks_per_host: int) -> bool:
+    return size_bytes * ranks_per_host <= SHARE_OF_FREE_MEMORY * _free_bytes()
 
 
 def keep_room_for_gradients(parameters: Sequence[torch.Tensor]) -> None:
