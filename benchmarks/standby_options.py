@@ -19,7 +19,8 @@ OPTIONS = {
     "step.batch, no standby": {},
     "step.batch, a shadow": {"standby": 1},
     "8 microbatches, no standby": {"microbatches": 8},
-    "8 microbatches, sharing": {"microbatches": 8, "standby": 1},
+    "8 microbatches, a shadow": {"microbatches": 8, "standby": 1},
+    "9 microbatches, sharing": {"microbatches": 9, "standby": 1},  # which makes each share 8
     "1 microbatch, no standby": {"microbatches": 1},
     "1 microbatch, a shadow": {"microbatches": 1, "standby": 1},
 }

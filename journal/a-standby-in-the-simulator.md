@@ -53,7 +53,7 @@ Prepared successors were an earlier design, which started a silent host's replac
 What we had guessed wrongly:
 
 - **That the standby's gain is in the faults.** At this rate it saves 3 to 10 GPU hours an hour there. A shadow's free checks save 340. If its 16 hosts must be bought beyond the pool, they cost 128, which a shadow earns and a standby that shares does not.
-- **That sharing is at least as good as shadowing.** It is only where it shortens the longest share, as 4+1 replicas do with 32 microbatches each. Among 193, the longest of 6,144 is still 32.
+- **That sharing is at least as good as shadowing.** It is only where it shortens the longest share, as 4+1 replicas do with 32 microbatches each. Among 193, the longest of 6,144 is still 32. So replicas now share only where that is quicker, and the row for all nine sharing was run before that change.
 - **That a standby makes a global batch cheap.** Two thirds of the cost is the round that the lost share needs in the step in flight, and no standby removes that.
 
 ## Overlaps

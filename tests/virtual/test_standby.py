@@ -51,6 +51,13 @@ def test_without_a_standby_a_global_batch_makes_each_step_longer_while_a_replica
     assert set(outcome.step_batches) == {12} and lengths_s(outcome)[-1] == 10.0
 
 
+def test_a_standby_that_shares_makes_steps_shorter_until_it_is_needed():
+    job = JOB | {"microbatches": 5, "standby": 1}
+    outcome = play(DEATH, job=job, duration_s=90).outcome
+    assert lengths_s(outcome)[:4] == [8.4, 8.4, 11.6, 10.0] and lengths_s(outcome)[-1] == 8.4
+    assert set(outcome.step_batches) == {20}
+
+
 def test_with_one_only_the_step_in_flight_is_longer():
     job = JOB | {"microbatches": 3, "standby": 1}
     outcome = play(DEATH, job=job, duration_s=90).outcome
@@ -59,7 +66,15 @@ def test_with_one_only_the_step_in_flight_is_longer():
 
 
 @pytest.mark.parametrize(
-    "job", [{}, {"standby": 1}, {"standby": 1, "microbatches": 1}, {"dp": 9, "pp": 1}], ids=str
+    "job",
+    [
+        {},
+        {"standby": 1},
+        {"standby": 1, "microbatches": 5},
+        {"standby": 1, "microbatches": 1},
+        {"dp": 9, "pp": 1},
+    ],
+    ids=str,
 )
 def test_faults_and_a_full_restart_leave_the_states_of_a_run_with_none(job):
     job = JOB | {"microbatches": 3, "spares": 6} | job

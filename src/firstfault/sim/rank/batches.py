@@ -21,6 +21,7 @@ _SHARE = msgspec.msgpack.Decoder(Share)
 _SHARES = msgspec.msgpack.Decoder(dict[int, Share])
 
 _counted = lru_cache(maxsize=2)(seats.counted)  # the ranks of one process mostly ask the same
+_shadows = lru_cache(maxsize=2)(seats.shadows)
 _seated_after = lru_cache(maxsize=2)(seats.after)
 
 
@@ -98,6 +99,14 @@ class Batches:
 
     def shadows(self, present: tuple[int, ...]) -> bool:
         return self._is_shadow and bool(self.course.seated) and not self.counts(present)
+
+    def is_compared(self, present: tuple[int, ...]) -> bool:
+        """Whether it is a shadow, or a shadow or a witness may have computed the same as it."""
+        members, seated = self.course
+        if not seated:
+            return self._replica == members[0]
+        pairs = _shadows(self._job, seated, present, self._step)
+        return self._replica in pairs or self._replica in pairs.values()
 
     def decided(
         self, members: tuple[int, ...], joined: tuple[int, ...], witnesses: Container[int] = ()

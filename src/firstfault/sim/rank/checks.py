@@ -133,7 +133,7 @@ class Checks:
         counts = batches.counts(present) and self._replica not in doubt.left_out
         summary = Summary(
             to_bytes(own.norms), to_bytes(own.peaks), ROUGH_NOISE,
-            self._shown(doubt, batches), tuple(self._kept),
+            self._shown(doubt, batches, present), tuple(self._kept),
             is_new=self.is_new, is_back=self._is_back, is_witness=batches.is_witness,
             is_mended=self._is_mended, standing=self.losses.standing(self._step),
             slips=self.losses.slips(self._step),
@@ -143,14 +143,16 @@ class Checks:
         said = _Said(summary, self._kept, weights, counts and self._own.is_wrong)
         return {self._replica: msgspec.msgpack.encode(said)}
 
-    def _shown(self, doubt: Doubt, batches: Batches) -> tuple[tuple[int, bytes], ...]:
+    def _shown(
+        self, doubt: Doubt, batches: Batches, present: tuple[int, ...]
+    ) -> tuple[tuple[int, bytes], ...]:
         """A witness's own results are of the batch of the last step's lowest replica."""
-        own, course = self._replica, batches.course
+        own = self._replica
         results = self._results if doubt.repeats else [(own, self._own.measure)]
         if batches.is_witness:
             named = ((batches.principal if of == own else of, each) for of, each in results)
             return tuple(each for each in named if each[0] >= 0)
-        return tuple(results) if doubt.repeats or course.seated or own == course.members[0] else ()
+        return tuple(results) if doubt.repeats or batches.is_compared(present) else ()
 
     def review(self, step: int, told: dict[int, bytes], known: Doubt) -> tuple[Doubt, int]:
         """Returns what it doubts, and the gradient to offer from now on."""
