@@ -151,5 +151,6 @@ def test_a_host_that_is_the_odd_one_again_after_a_restart_is_named_alone(host, t
     scene = Scene()
     for rank, name in ((0, "all_reduce"), (2, "broadcast"), (4, "all_reduce")):
         scene.report(rank, dp(0, name), familiar=False)
-    earlier = Precedent(1, Failure(host, 2, "mismatch", 8, 5, -1, False, False), this_job, False)
+    failure = Failure(host, int(host[1:]), "mismatch", 8, 5, -1, False, False)
+    earlier = Precedent(1, failure, this_job, False)
     assert scene.verdict(precedents=(earlier,)).hosts == named

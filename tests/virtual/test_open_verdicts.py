@@ -21,7 +21,7 @@ def played(*faults, **tables):
     return Run(scenario, run(scenario))
 
 
-@pytest.mark.parametrize("who", ["agents", "coordinators"])
+@pytest.mark.parametrize("who", ["agents"])
 def test_a_hang_is_named_in_time_by_processes_that_run_a_twentieth_of_the_time(who):
     timing = REAL | {"step_s": 2.0}
     with starved(KINDS[who], 6.0):

@@ -5,11 +5,13 @@ import pytest
 from firstfault.attribution import verifier
 from firstfault.recovery.holds import Holds
 from firstfault.sim.checker import verdicts
+from firstfault.sim.checker.deadline import late_verdicts
 from firstfault.sim.checker.run import Run
 from firstfault.sim.fuzz.trial import trial
 from firstfault.sim.virtual.run import play as play_world
 from firstfault.sim.virtual.run import run
 from tests.virtual.scenes import fault, outcome_of, scene
+from tests.virtual.starving import KINDS, starved
 
 REAL = {"step_s": 2.0, "collective_timeout_s": 600.0, "resync_s": 10.0}
 JOB = {"tp": 1, "pp": 2, "dp": 2}
@@ -138,3 +140,10 @@ def test_a_connection_that_backs_off_after_a_cut_is_no_stall_of_those_that_train
     job, timing = {"tp": 1, "pp": 1, "dp": 5, "spares": 0}, REAL | {"step_s": 4.0}
     scenario = scene(*cuts, job=job, timing=timing, network={"backoff": True}, duration_s=90)
     assert [each.hosts for each in outcome_of(scenario).verdicts] == [["h3", "h4"]]
+
+
+def test_a_hang_is_named_in_time_by_coordinators_that_run_a_twentieth_of_the_time():
+    job, timing = {"tp": 1, "pp": 1, "dp": 3}, REAL | {"resync_s": 30.0}
+    scenario = scene(fault("gpu_hang", "h1", at_s=20), job=job, timing=timing, duration_s=85)
+    with starved(KINDS["coordinators"], 6.0):
+        assert not list(late_verdicts(Run(scenario, run(scenario))))
