@@ -18,7 +18,7 @@ The driver already had a way to tell a whole replica to run again, with a count 
 
 Twins compare shares only in a group's first step. Any change of members forms a new group, and later steps open with shares that follow from the last step's members. So a healthy step sends nothing more. It does build `step.batches`, which has `N` numbers.
 
-Our first guess was that shares only ever grow. They do not: a replica can sit out, lose its share to the others, and be let in again within the same step, with a gradient that still counts. The longer share wins, and the other replica begins again. An exhaustive model of the first version reached that case, and caught the planted bug of keeping both. That model is not in the tree; `tests/rank/test_shares.py` covers the dealing alone.
+Our first guess was that shares only ever grow. They do not: a replica can sit out, lose its share to the others, and be let in again within the same step, with a gradient that still counts. The longer share wins, and the other replica begins again. An exhaustive model of the first version reached that case, and caught the planted bug of keeping both. `tests/rank/exhaustive.py` now drives the production dealing, and catches it too.
 
 A replica's share is its own stride plus a part of the absent ones', and not a fresh division among those present. That keeps a loader's prefetching valid.
 

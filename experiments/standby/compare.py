@@ -72,7 +72,7 @@ def run(folder: Path, case: str) -> None:
     for number, at_s, size in map(json.loads, (folder / "steps").read_text().splitlines()):
         ends.setdefault(number, (at_s, size))
     took = {n: at_s - ends[n - 1][0] for n, (at_s, _) in sorted(ends.items()) if n}
-    healthy = median(took[n] for n in range(1, KILL_AT))
+    healthy = median(sorted(took.values())[: len(took) // 2])
     whole = max(size for _, size in ends.values())
     lost = sum(took.values()) - healthy * sum(ends[n][1] for n in took) / whole
     verdicts = [line for line in (folder / "output").read_text().splitlines() if "Verdict" in line]
