@@ -85,7 +85,7 @@ note(digest=job.digest())
 
 @pytest.mark.parametrize("tree", [0, 1], ids=["messages", "sums"])
 def test_a_job_trains_on_after_a_link_is_reset_and_no_host_is_blamed(job, tree):
-    done = job(IS_CUT, tree, hosts=3)
+    done = job(IS_CUT, tree, hosts=3, flags=["--collective-timeout=8"])
     assert done.status == 0, done.output
     digests = [note["digest"] for note in done.notes if "digest" in note]
     assert len(digests) == 3 and len(set(digests)) == 1

@@ -3,69 +3,84 @@
 #include <stdint.h>
 #include <string.h>
 
+#define INLINE static inline __attribute__((always_inline))
+
 enum { HASH = 1, COPY = 2, MEASURE = 4 };
-enum { TILE = 4, AHEAD = 2 * TILE * WIDTH, LINE = 16 }; /* rows; elements; elements */
+/* A tile has ROWS rows, and is worked on in strips. LINE, STRIP and TILE count elements. */
+enum { ROWS = 4, LINE = 16, STRIP = ROWS * LINE, TILE = ROWS * WIDTH };
 typedef uint64_t __attribute__((may_alias, aligned(4))) word;
 typedef uint32_t __attribute__((may_alias)) bits;
 
-static const uint64_t INCREMENT = 0x9E3779B97F4A7C15u;
-
-/* The first of `count` words is number `first` of its tensor. */
-static inline uint64_t hash(const word *restrict words, int64_t first, int count) {
-    uint64_t total = 0, key = (first + 1) * INCREMENT;
-    for (int at = 0; at < count; at++, key += INCREMENT) {
-        uint64_t mixed = words[at] ^ key;
-        mixed = (mixed ^ mixed >> 30) * 0xBF58476D1CE4E5B9u;
-        mixed = (mixed ^ mixed >> 27) * 0x94D049BB133111EBu;
-        total += mixed ^ mixed >> 31;
-    }
-    return total;
+/* What the word with this number adds to its tensor's hash. */
+INLINE uint64_t mixed(uint64_t value, uint64_t number) {
+    value ^= (number + 1) * 0x9E3779B97F4A7C15u;
+    value = (value ^ value >> 30) * 0xBF58476D1CE4E5B9u;
+    value = (value ^ value >> 27) * 0x94D049BB133111EBu;
+    return value ^ value >> 31;
 }
 
 /* `found` has a row for each of the four signs, one for squares, and one for magnitudes. Those
    keep their order as integers, and a NaN comes last. */
-static inline void measure(const float *restrict tile, const float *restrict signs, int64_t apart,
-                           float *restrict found) {
-    bits *restrict peaks = (bits *)found + 5 * WIDTH;
-    for (int column = 0; column < WIDTH; column++) {
-        float sums[5] = {0};
-        uint32_t peak = peaks[column];
-        for (int row = 0; row < TILE; row++) {
-            float value = tile[row * WIDTH + column];
-            uint32_t magnitude = ((const bits *)tile)[row * WIDTH + column] & 0x7FFFFFFF;
-            for (int which = 0; which < 4; which++) sums[which] += value * signs[which * apart + row];
-            sums[4] += value * value;
-            peak = magnitude > peak ? magnitude : peak;
+INLINE void measure(const float *restrict tile, int column, const float *restrict signs,
+                    int64_t apart, float *restrict found) {
+    float first = 0, second = 0, third = 0, fourth = 0, squares = 0;
+    uint32_t peak = ((bits *)found)[5 * WIDTH + column];
+    for (int row = 0; row < ROWS; row++) {
+        float value = tile[row * WIDTH + column];
+        uint32_t magnitude = ((const bits *)tile)[row * WIDTH + column] & 0x7FFFFFFF;
+        first += value * signs[row];
+        second += value * signs[apart + row];
+        third += value * signs[2 * apart + row];
+        fourth += value * signs[3 * apart + row];
+        squares += value * value;
+        peak = magnitude > peak ? magnitude : peak;
+    }
+    found[column] += first;
+    found[WIDTH + column] += second;
+    found[2 * WIDTH + column] += third;
+    found[3 * WIDTH + column] += fourth;
+    found[4 * WIDTH + column] += squares;
+    ((bits *)found)[5 * WIDTH + column] = peak;
+}
+
+/* Each strip asks for a later one, so that memory is busy all the while that this computes. */
+INLINE void over_tile(int work, const float *restrict tile, float *restrict target, int64_t at,
+                      float share, const float *restrict signs, int64_t apart,
+                      float *restrict found, uint64_t *restrict hashes) {
+    for (int first = 0; first < TILE; first += STRIP) {
+        for (int line = first; line < first + STRIP; line += LINE)
+            __builtin_prefetch((void *)((uintptr_t)tile + (2 * TILE + line) * sizeof *tile), 0, 2);
+        if (work & COPY)
+            for (int each = first; each < first + STRIP; each++) target[each] = tile[each] * share;
+        if (work & HASH) {
+#pragma omp simd
+            for (int64_t each = 0; each < STRIP / 2; each++)
+                hashes[each] += mixed(((const word *)(tile + first))[each], (at + first) / 2 + each);
         }
-        for (int which = 0; which < 5; which++) found[which * WIDTH + column] += sums[which];
-        peaks[column] = peak;
+        if (work & MEASURE) {
+#pragma omp simd
+            for (int column = first / ROWS; column < first / ROWS + LINE; column++)
+                measure(tile, column, signs, apart, found);
+        }
     }
 }
 
 /* Works on the elements from `start`, which begins a row, to `end`. Returns their hash. */
-uint64_t over_piece(int work, const float *source, float *restrict target, int64_t start,
-                    int64_t end, float share, const float *signs, int64_t apart, float *found) {
-    float padded[TILE * WIDTH];
-    uint64_t total = 0;
-    for (int64_t at = start; at < end; at += TILE * WIDTH, signs += TILE) {
-        const float *tile = source + at;
-        int count = end - at < TILE * WIDTH ? end - at : TILE * WIDTH;
-        if (count < TILE * WIDTH) {
-            memset(padded, 0, sizeof padded);
-            tile = memcpy(padded, tile, count * sizeof *tile);
-        }
-        /* Row by row, so that memory is asked for evenly while the rest is computed. */
-        for (int row = 0; row < count; row += WIDTH) {
-            int length = count - row < WIDTH ? count - row : WIDTH;
-            for (int line = 0; line < WIDTH && at + AHEAD + row + WIDTH <= end; line += LINE)
-                __builtin_prefetch(tile + AHEAD + row + line, 0, 2);
-            if (work & COPY)
-                for (int each = row; each < row + length; each++)
-                    target[at + each] = tile[each] * share;
-            if (work & HASH)
-                total += hash((const word *)(tile + row), (at + row) / 2, (length + 1) / 2);
-        }
-        if (work & MEASURE) measure(tile, signs, apart, found);
+uint64_t over_piece(int work, const float *source, float *target, int64_t start, int64_t end,
+                    float share, const float *signs, int64_t apart, float *found) {
+    uint64_t hashes[STRIP / 2] = {0}, total = 0;
+    int64_t at = start;
+    for (; at + TILE <= end; at += TILE, signs += ROWS)
+        over_tile(work, source + at, target ? target + at : 0, at, share, signs, apart, found,
+                  hashes);
+    if (at < end) {
+        float padded[TILE] = {0}, copied[TILE];
+        memcpy(padded, source + at, (end - at) * sizeof *source);
+        over_tile(work, padded, copied, at, share, signs, apart, found, hashes);
+        if (work & COPY) memcpy(target + at, copied, (end - at) * sizeof *source);
+        for (int64_t number = (end + 1) / 2; number < (at + TILE) / 2; number++)
+            total -= mixed(0, number); /* the padding is no part of the hash */
     }
+    for (int each = 0; each < STRIP / 2; each++) total += hashes[each];
     return total;
 }

@@ -23,6 +23,7 @@ HASH, COPY, MEASURE = 1, 2, 4
 PIECE = 4096 * WIDTH  # elements, for one thread
 BUILD_S = 60
 _HOST = torch.device("cpu")
+_FAST = "-O3", "-march=native", "-fopenmp-simd"
 # Compilers keep to half the width unless they are told.
 _WIDE = ["-mprefer-vector-width=512"] if platform.machine() == "x86_64" else []
 
@@ -75,7 +76,7 @@ def _column_signs(places: int) -> Array:
 def _library() -> Any:
     """It takes a third of a second, so nothing is kept that another CPU or release might load."""
     with tempfile.TemporaryDirectory() as folder:
-        flags = "-O3", "-march=native", *_WIDE, "-shared", "-fPIC", f"-DWIDTH={WIDTH}"
+        flags = *_FAST, *_WIDE, "-shared", "-fPIC", f"-DWIDTH={WIDTH}"
         files = str(Path(__file__).with_suffix(".c")), "-o", f"{folder}/native.so"
         command = *shlex.split(os.environ.get("CC", "cc")), *flags, *files
         subprocess.run(command, check=True, capture_output=True, timeout=BUILD_S)
