@@ -1,0 +1,21 @@
+# NCCL proves itself
+
+Through host memory, an H200's copies of 5.25 GB took 204 ms before any sum, and its CPU sketched the mean for 740 more. Over NCCL they
+took 6.5 ms. But a survivor must abort a communicator and form another, and where a driver or a release hangs in that, no thread can be
+got back. So `reduce_over="auto"` tries it first.
+
+| Option | Why it lost, or won |
+|---|---|
+| Try it in the rank | A hang there is the very failure that is to be avoided |
+| Try it in `doctor`, or in the agent | It would not meet the job's own twins, environment or PyTorch |
+| A child that meets its twins through a `TCPStore` | Built earlier (bfe2d516). That store waits for name servers, and the child ran other code than a rank |
+| **A child whose rank passes its cards on** | Chosen. It forms with a rank's own code, sums known values, aborts a sum that one twin never enters, and forms and sums again |
+
+All twins get one answer, and keep it. A later process takes its twins' word, so no survivor waits for a test. A pass outweighs a failure,
+since a pass is only ever of all twins, while a twin that was paused may have timed out alone. The child's output is dropped, or NCCL's
+words about the abort would read as that host's errors. Its last error goes into the job's log.
+
+On the stand-in, a wrong sum, a crash and an abort that hangs each send all twins to host memory (`tests/pytorch/test_proof.py`).
+
+**It is not the default**, since no GPU could be had to run it on, and 0.3.0's crash at exit over NCCL still has no known cause. Once
+`pytest tests/gpu` has passed on one, that is one word in `join`.
