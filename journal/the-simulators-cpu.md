@@ -40,5 +40,5 @@ A rank's step takes 1.9 ms, of which the real driver has about a seventh. The re
 So half needs less work, and not quicker work: one `Rhythm` for a rank where there are two, a heartbeat to fewer than all five coordinators, or one
 simulated process for a host's eight ranks. The first two change the product's evidence, and the third would no longer test its ranks apart.
 
-A slice twice as large saturated the three cores, and so did two slices side by side. Deciders then took three to five times their usual CPU for the rest of the
+A slice twice as large saturated the three cores, and so did two slices side by side. Deciders then took at least three times their usual CPU for the rest of the
 run, and a dead GPU was named after 7 s. So lateness still feeds itself, through probes and reports.
