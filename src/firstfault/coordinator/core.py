@@ -363,6 +363,7 @@ class CoordinatorCore:
             isinstance(envelope.body, StateReport | PeerPing)
             and source
             and source.inventory is not None
+            and not self._evidence.covers(source.inventory)  # a chase would unpack all of it
         ):
             effects += self.store.chase(peer, self._evidence.sought(source.inventory).whole, now)
         return effects
