@@ -25,7 +25,7 @@ That has a cost. A hang there in steps of 19 to 27 s used to be named within the
 
 **A thread that waits for a slow peer.** We set out to write the pair for an undecidable ending, and read the verdict that both runs got: "entered operations out of order". That is false if the peer's thread is merely slow. Worse, such a finding could not resume, so a sound job with a slow save lost both hosts at the stall limit, whatever its time-out. A circle of waits with a thread in it now names nobody, lists the hosts as leads, and gets the time-out. The cost is that no diagnosis follows a real hang there.
 
-**A waiter that soon gives up.** `analyze` asked only how long the quitter had stood. If all the others had come within two steps, its impatience really is the origin. So it now also asks whether another host was later than that, or never came. A host whose time-out is followed by steps in its file does not count as one that never came: our first try lost a right name to that.
+**A waiter that soon gives up.** `analyze` asked only how long the quitter had stood. If all the others had come within two steps, its impatience really is the origin. So it now also asks whether another host was later than that, or never came. A host whose time-out is followed by steps in its file does not count as one that never came: our first try lost a right name to that. Of 1,720 generated incidents, seven exact answers became inexact, with the culprit as a candidate or lead. Two of those at first lost a killed host altogether, beside another that was named, so such a kill is now a lead.
 
 **A restart after a healed cut.** TCP was given its time only if a verdict or a probe remembered the cut. Now probes must rule a cut out, as they must for every other proof.
 

@@ -700,3 +700,10 @@ def test_one_that_ends_within_two_steps_is_named_only_if_no_host_was_far_later(
     else:
         assert verdict.outcome == ("ambiguous" if other == "hangs" else "unattributed")
         assert {lead.host for lead in verdict.leads[:2]} == {SOUND, BROKEN}
+
+
+def test_a_kill_that_may_be_a_monitors_is_a_lead_beside_the_host_that_is_named(tmp_path):
+    record = "2026-05-04T09:00:44+00:00 " + xid().partition("] ")[2]
+    files = logs({1: ends_at("09:00:50", 1, code=-9), 2: []}) | {f"{BROKEN}/dmesg": [record]}
+    verdict = analyze(saved(tmp_path, files)).verdict
+    assert (verdict.hosts, [lead.host for lead in verdict.leads]) == ((BROKEN,), [SOUND])

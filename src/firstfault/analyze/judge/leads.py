@@ -92,6 +92,9 @@ class Leads:
             if stories.has_timed_out or any(line.role == "link" for line in told):
                 yield from ((host, _STOPS) for host in self._quiet if host not in self._waited)
             yield from ((r.host, _told(r)) for r in evidence.leads if r.may_be_old)
+            for error in filter(None, (story.own_error for story in stories.all.values())):
+                if error.kind == "killed" and lateness.may_be_a_wait(stories, error):
+                    yield error.who.host, f"it may only have given up a wait: {error.quoted}"
             return
         if len(self._records) < len(stories.hosts):
             yield from ((host, _told(record)) for host, record in self._records.items())
