@@ -58,7 +58,7 @@ What we had guessed wrongly:
 
 ## Overlaps
 
-`sim fuzz --mode standby` draws a second fault within two steps of a first, or as its replica rejoins: the standby fails, the original returns, too many fail, no quorum, a zombie, and wrong numbers. Of 463 seeds, one failed, for a reason that needs no standby: in a job of three hosts, with two lost, no witnesses were left to name the third within a minute.
+`sim fuzz --mode standby` draws a second fault within two steps of a first, or as its replica rejoins: the standby fails, the original returns, too many fail, no quorum, a zombie, and wrong numbers. Of 872 seeds, one failed, for a reason that needs no standby: in a job of three hosts, with two lost, no witnesses were left to name the third within a minute.
 
 Reading every use of the replica count found what the fuzzer had not. The coordinators took the lowest training replica for the checkpoints' writer, and wait for word of it before a full restart. With seats the writer can be any of the lowest `standby + 1`.
 

@@ -19,8 +19,9 @@ SUM_S, COPY_S, WEIGHTS_S = 0.24, 0.88, 0.12
 # Estimated: a real joiner's weights come by TCP, so all eight ranks' through one port. Goodput is
 # charged the difference at each rejoin. Lost time is not.
 SHARED_PORT_FACTOR = 8
-# Measured on an H200: a step's checks and copies took 268 ms for 5.25 GB of gradients.
-CHECKS_S = 0.268 * 6 / 5.25
+# Measured on an H200, as an upper bound: a step's checks and copies took 64 ms for 5.25 GB
+# of gradients with plain operators. The shipped kernels move fewer bytes, and have not been timed.
+CHECKS_S = 0.064 * 6 / 5.25
 # Estimated: the writer copies its state to the host at 50 GB/s, and twins twice hash theirs at
 # 3 TB/s.
 SAVE_S = 44 / 50 + 2 * 44 / 3000
