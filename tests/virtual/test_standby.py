@@ -192,7 +192,7 @@ def test_and_a_lost_share_that_is_dealt_anew_in_every_step(monkeypatch):
 def test_a_calm_job_pays_for_its_checks_patrols_and_checkpoints():
     cost = play(job=JOB, duration_s=50).outcome.cost
     parts = cost.step_parts_s
-    assert parts["checks"] == pytest.approx(costs.CHECKS_S) and 0 < parts["vote"] < 0.01
+    assert parts["checks"] == round(costs.CHECKS_S, 6) and 0 < parts["vote"] < 0.01
     assert parts["plain"] == pytest.approx(10 - costs.CHECKS_S, abs=0.01)
     assert cost.goodput == pytest.approx(parts["plain"] / sum(parts.values()), abs=1e-4)
     assert 0 < 1 - cost.goodput - cost.overhead < 0.001 < parts["repeats"]  # that part is the saves
