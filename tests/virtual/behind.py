@@ -37,8 +37,11 @@ RUNS_ON_THEIR_WAY = 1  # in the pipe, where a later heartbeat no longer replaces
 
 
 @contextmanager
-def behind(pass_s, from_s=0.0, until_s=float("inf"), greeting_s=0.0):
-    """`pass_s` is the time of one pass, or a function from a coordinator's name to that."""
+def behind(pass_s, from_s=0.0, until_s=float("inf"), greeting_s=0.0, uneven_s=0.0):
+    """`pass_s` is the time of one pass, or a function from a coordinator's name to that.
+
+    Half of the hosts are at a front that takes `uneven_s` longer to pass anything on.
+    """
 
     class Behind(CoordinatorProcess):
         def __init__(self, machine):
@@ -60,12 +63,17 @@ def behind(pass_s, from_s=0.0, until_s=float("inf"), greeting_s=0.0):
                 super().receive(sender, message, sent)
             else:
                 self._world.trace.message(sender, sent, self.name)
-                self._backlog.add(sender, message)
+                late_s = self._uneven_s * (crc32(sender.encode()) % 2)
+                self.after(late_s, self._backlog.add, sender, message)
+
+        @property
+        def _uneven_s(self):
+            return max(0.0, min(uneven_s, (self.machine.scheduler.now_s - from_s) / 2))
 
         def _read(self):
             now, is_slow = self.machine.now(), from_s <= self.machine.scheduler.now_s < until_s
             hosts, cost = len(self._world.hosts), 0.0
-            self._backlog.has_read_to(now.mono_s)
+            self._backlog.has_read_to(now.mono_s - self._uneven_s)
             self._pipe.append(
                 self._backlog.take(-(-hosts // RUNS_IN_A_PASS) if is_slow else 1 << 30)
             )
@@ -98,9 +106,10 @@ def trial(mode, seed):
     period_s = scenario.spec().timing.heartbeat_s
     most_s = period_s * draw.choice((0.2, 3, 6, 12))
     passes_s = {name: most_s * draw.uniform(0.3, 1.0) for name in scenario.coordinators}
-    with behind(passes_s.__getitem__, greeting_s=draw.choice((0.0, 20 * period_s))):
+    greeting_s, uneven_s = (period_s * draw.choice((0, 20)) for _ in range(2))
+    with behind(passes_s.__getitem__, greeting_s=greeting_s, uneven_s=uneven_s):
         found = wrong_answers(scenario)
-    return f"{seed}, passes of up to {most_s:.1f} s: {len(found)} {found[:2]}"
+    return f"{seed}, passes of up to {most_s:.1f} s, uneven by {uneven_s:.1f} s: {len(found)} {found[:2]}"
 
 
 def _trial(arguments):

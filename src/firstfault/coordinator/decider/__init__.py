@@ -4,5 +4,6 @@
 `investigation` puts `open_evidence` (what could still matter) and `silences` and `leavers` (who is
 unheard) before the rules of `firstfault.attribution`, and asks for what is missing through
 `inquiry` and `pull`. `drafting` has `firstfault.recovery` draft the next record. `orders` tells the
-agents once a record is chosen. `stopwatch`, `bookkeeper` and `live` are for operators.
+agents once a record is chosen. `repeats` takes the heartbeats that say nothing new. `stopwatch` and
+`bookkeeper` are for operators.
 """
