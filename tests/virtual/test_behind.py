@@ -4,7 +4,7 @@ import pytest
 
 from firstfault.coordinator.decider.core import Decider
 from tests.policy import real_timings
-from tests.virtual.behind import behind
+from tests.virtual.behind import behind, trial
 from tests.virtual.scenes import fault
 
 JOB = {"tp": 1, "pp": 2, "dp": 4, "spares": 4}
@@ -44,3 +44,8 @@ def test_it_says_how_far_behind_it_is_and_takes_no_host_for_unheard(monkeypatch)
         real_timings.play(job=JOB, duration_s=40)
     assert 5 < max(each.behind_s for each in said) < 8 and said[-1].behind_s < 0.1
     assert not any(each.unheard_s or each.moving is False for each in said)
+
+
+@pytest.mark.parametrize("seed", [8116, 8150])
+def test_a_replica_whose_front_is_slow_is_not_taken_for_one_that_its_twins_left_behind(seed):
+    assert trial("attribution", seed).endswith("uneven by 10.0 s: 0 []")

@@ -165,12 +165,13 @@ class Heard:
     def _trouble_of(self, replica: int) -> Trouble | None:
         if replica not in self._troubled or not self._state.view.trains(replica):
             return None
-        trouble = None
+        # What one front passes on may be much older than what twins have said at another.
+        trouble, read_s = None, self._roster.read_s(self._now_s)
         for host in self._troubled[replica]:
             part = self._latest(replica, host)
             if part and self._is_fresh(part) and not self._is_outrun(part):
                 trouble = trouble or Trouble()
-                trouble.add(part)
+                trouble.add(part._replace(heard_at_s=min(part.heard_at_s, read_s)))
         return trouble
 
     def part_at(self, replica: int, place: int) -> Part | None:
