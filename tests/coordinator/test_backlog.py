@@ -34,7 +34,7 @@ def test_a_heartbeat_is_a_repeat_only_once_one_like_it_has_been_passed_on():
     assert backlog.take(10).messages == [("h0", louder)]
     backlog.add("h0", louder)
     run = backlog.take(10)
-    assert (run.messages, run.repeats.hosts, run.repeats.errors) == ([], ["h0"], [5])
+    assert (run.messages, run.repeats.hosts, run.repeats.loudest) == ([], ["h0"], [(5, "h0")])
     assert decode(run.repeats.beats[0]) == louder
     for other in (
         replace(BEAT, incarnation=8),

@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from firstfault import records
+from firstfault.coordinator.decider.pull import SAMPLE_HOSTS
 from tests.decider.repeating import HOSTS, Repeating
 
 
@@ -71,3 +72,15 @@ def test_hosts_that_wait_to_be_greeted_are_not_unheard_until_no_more_come():
         site.round(hosts=HOSTS[:-32])
     assert tuple(site.decider.live(site.now).unheard_s) == HOSTS[-32:]
     assert site.roster.has_heard_enough(HOSTS, site.now_s)
+
+
+def test_one_that_is_behind_asks_no_more_than_a_sample_to_report_a_stall():
+    asked = {}
+    for behind_s in (0.0, 3.0):
+        site = Repeating()
+        site.settle()
+        for _ in range(12):
+            site.decider.has_read_to(site.now_s + 0.5 - behind_s)
+            site.round(lambda host, site=site: replace(site.beat(host, "across"), untold="waits"))
+        asked[behind_s] = len({each.to for each in site.asked if each.message.watch})
+    assert asked == {0.0: len(HOSTS), 3.0: SAMPLE_HOSTS}

@@ -91,7 +91,7 @@ def behind(pass_s, from_s=0.0, until_s=float("inf"), greeting_s=0.0, uneven_s=0.
     with (
         patch.object(coordinator, "CoordinatorProcess", Behind),
         patch.object(backlog, "REPEATS_PER_MESSAGE", 1),
-        patch.multiple(repeats, FEW=0, SAMPLE_EVERY_S=SAMPLE_EVERY_S),
+        patch.multiple(repeats, FEW=0, CROWD_HOSTS=0, SAMPLE_EVERY_S=SAMPLE_EVERY_S),
     ):
         yield
 

@@ -9,6 +9,7 @@ A heartbeat that only repeats its host's last is passed on apart, encoded, and m
 """
 
 from collections import OrderedDict, deque
+from heapq import nlargest
 from typing import cast
 
 from msgspec import Struct
@@ -74,7 +75,7 @@ class Backlog:
         self._numbers[host] = number
 
     def take(self, most: int) -> FromHosts:
-        messages, repeats = self._messages, Repeats()
+        messages, repeats, errors = self._messages, Repeats(), []
         taken: list[tuple[str, Heartbeat | Batch]] = []
         taken += (self._pressing.popleft() for _ in range(min(most, len(self._pressing))))
         while messages and len(taken) + len(repeats.hosts) // REPEATS_PER_MESSAGE < most:
@@ -82,9 +83,11 @@ class Backlog:
             if each.is_repeat and len(data := encode(each.message)) <= MAX_REPEAT_BYTES:
                 repeats.hosts.append(each.host)
                 repeats.beats.append(data)
-                repeats.errors.append(cast(Heartbeat, each.message).errors)
+                errors.append(cast(Heartbeat, each.message).errors)
             else:
                 taken.append((each.host, each.message))
+        if any(errors):
+            repeats.loudest.extend(nlargest(2, zip(errors, repeats.hosts, strict=True)))
         if self._batch_bytes:
             self._batch_bytes -= sum(_size(each) for _, each in taken if isinstance(each, Batch))
         read_to_s = next(iter(messages.values())).since_s if messages else self._read_to_s

@@ -6,4 +6,4 @@ from msgspec import Struct
 class Repeats(Struct, frozen=True, array_like=True, gc=False):
     hosts: list[str] = []
     beats: list[bytes] = []  # each one's, encoded
-    errors: list[int] = []  # as in those
+    loudest: list[tuple[int, str]] = []  # the two highest `errors` among them, with their hosts

@@ -84,7 +84,7 @@ class Investigation:
         unseen = self._unseen(case, unheard_s, now_s)
         returning = returns.candidates(self._state, self._roster, now_s)
         vouchers = witnesses(self._state, self._roster, now_s)[0] if returning else []
-        pulled = self._pull.hosts(case, now_s)
+        pulled = self._pull.hosts(case, self._roster.is_behind(now_s), now_s)
         doubted = {host for hosts in self._troubled for host in hosts}
         handshakes = self._supplies.look(doubted, now_s)
         return (

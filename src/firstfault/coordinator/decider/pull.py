@@ -11,8 +11,8 @@ stall is over, so no report that the rules see is stale.
 | That only wait | The first few, since a stall spreads outward from its root |
 | The rest | Only if the answers so far lead nowhere, and then some at a time |
 
-Answers that are on their way count against these limits. So a coordinator that falls behind asks
-for less.
+Answers that are on their way count against these limits. A coordinator that is behind does not
+ask the rest: the stall may be over, and their answers would keep it behind.
 """
 
 from collections.abc import Iterable
@@ -51,7 +51,7 @@ class Pull:
         if untold:
             (self._ends if untold == "ends" else self._waits)[host] = None
 
-    def hosts(self, case: Case | None, now_s: float) -> list[str]:
+    def hosts(self, case: Case | None, is_behind: bool, now_s: float) -> list[str]:
         ends, waits = self._ends, self._waits
         if not (self._first(chain(ends, waits), 1, now_s) and self._state.running):
             self._untold_since_s = inf
@@ -60,7 +60,7 @@ class Pull:
         out = self._out_of_the_view()
         asked = [host for host in out if host in ends or host in waits]
         on_their_way = len(self._open_evidence.lagging_since_s)
-        if now_s - self._untold_since_s >= self._patience_s(case):
+        if not is_behind and now_s - self._untold_since_s >= self._patience_s(case):
             room = max(SAMPLE_HOSTS, MAX_ASKED_HOSTS - on_their_way)
             return self._first(chain(asked, ends, waits), room, now_s)
         room = SAMPLE_HOSTS - len(self._open_evidence.stalled.keys() - out) - on_their_way
