@@ -49,7 +49,7 @@ A replica's own state rides on its report too, and costs each rank the sum of al
   a sit-out a moment later would log an error that names a sound host. So messages have a thread that can be left behind,
   and the links are shut once the next group has formed, or at once on a real failure, which is how distant twins learn of it.
 - **A link that is reset between sound hosts** fails every twin, and the job stands until the coordinators give it a new view at
-  the stall limit. Nobody is blamed. Twins could form again by themselves, as they do when forming fails. That is not built.
+  the stall limit: 50 s, in 0.3.0 too. Nobody is blamed. Twins could form again by themselves, as they do when forming fails. That is not built.
 
 Links are made anew for each group, since an aborted one holds half a chunk, and all of them cost 5 ms.
 

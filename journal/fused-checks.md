@@ -40,8 +40,8 @@ Our first kernel prefetched a whole tile and then computed, so memory idled half
 array or earlier step knows the gradient's, and is never done on a GPU, where a graph may know it.
 
 On a GPU, a launch takes a table of tensors, and buckets are 256 MB, though their sums still go in pieces of 16 MB. Counted on
-meta tensors at 1.3 billion parameters, a step now has **67 operators and kernels, and moves 7.0 times its gradient**. That leaves out the
-sums and the self-test's five, and counts the copy back as one, which PyTorch makes several launches.
+meta tensors at 1.3 billion parameters, a step now has **358 operators and kernels, and moves 7.0 times its gradient**. That leaves out the
+sums and the self-test's five. The copy back is 292 of them. `_foreach_copy_` would save little, since those took 3.2 ms on the H200.
 
 Twins' digests of their whole state crossed to the host, for 440 ms at 15.8 GB, three times in a hundred steps and at each rejoin. On a GPU they
 now use the kernel. Digests that checkpoints store are made as before.
