@@ -13,9 +13,12 @@ got back. So `reduce_over="auto"` tries it first.
 
 All twins get one answer, and keep it. A later process takes its twins' word, so no survivor waits for a test. A pass outweighs a failure,
 since a pass is only ever of all twins, while a twin that was paused may have timed out alone. The child's output is dropped, or NCCL's
-words about the abort would read as that host's errors. Its last error goes into the job's log.
+words about the abort would read as that host's errors. We first logged its last error, but the log patterns took a child's "out of memory"
+for a fault of the twin that printed it. The log now has only our own words.
 
-On the stand-in, a wrong sum, a crash and an abort that hangs each send all twins to host memory (`tests/pytorch/test_proof.py`).
+When one child raised, the others waited in NCCL for it, and their ranks for the whole 120 s. Twins now compare notes twice a second.
+
+On the stand-in, an error, a wrong sum, a crash and an abort that hangs each send all twins to host memory (`tests/pytorch/test_proof.py`).
 
 **It is not the default**, since no GPU could be had to run it on, and 0.3.0's crash at exit over NCCL still has no known cause. Once
 `pytest tests/gpu` has passed on one, that is one word in `join`.

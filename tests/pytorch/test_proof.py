@@ -10,6 +10,7 @@ import pytest
 
 torch = pytest.importorskip("torch")
 
+from firstfault.evidence.logs.classify import classify  # noqa: E402
 from firstfault.torch.transport import proof  # noqa: E402
 from firstfault.torch.transport.copying import Sockets  # noqa: E402
 from firstfault.torch.transport.groups import Needs  # noqa: E402
@@ -17,6 +18,7 @@ from tests.pytorch import stand_in_nccl  # noqa: E402
 
 CHILD = """
 import os, sys, threading
+from firstfault.evidence.logs.classify import classify  # noqa: E402
 from firstfault.torch.transport import proof
 from tests.pytorch import stand_in_nccl as nccl
 nccl.install(setattr, lambda _, stream=nccl.Stream(): stream)
@@ -27,6 +29,8 @@ proof.main()
 FAULTS = {
     "a sum of known values came out wrong": "nccl.Communicator._sum = (lambda plain: lambda it, x: "
     "(plain(it, x), x[-1:].add_(1)))(nccl.Communicator._sum)",
+    "which reduce_over='nccl' would show": "nccl.Communicator.allreduce = lambda *_: exec("
+    "'raise RuntimeError(\"CUDA error: out of memory\")')",
     "its process crashed": "nccl.Communicator.abort = lambda _: os.abort()",
 }
 
@@ -73,16 +77,15 @@ def test_if_one_fails_all_use_host_memory_and_say_why_once(form, why):
     assert form(twins, FAULTS[why]) == ["Trees"] * 2
     assert form(twins, "pass") == ["Trees"] * 2
     assert len(said) == 1 and said[0].endswith(why)
+    assert classify(f"firstfault: {said[0]}").role == "benign"
 
 
 def test_an_abort_that_hangs_is_killed_with_its_process(form, monkeypatch, tmp_path):
     """The time is up as soon as the abort has been entered."""
     entered, plain = tmp_path / "entered", proof._next_word
 
-    def next_word(line, _):
-        while not (entered.exists() or line.poll(0.05)):
-            pass
-        return plain(line, 0.0)
+    def next_word(line, end_s):
+        return plain(line, 0.0 if entered.exists() else end_s)
 
     monkeypatch.setattr(proof, "_next_word", next_word)
     twins = proofs(2, said := [])

@@ -24,9 +24,13 @@ from firstfault.torch.transport.trees import Trees
 
 LIMIT_S = 120  # for an import from a cold file system, and two communicators of many replicas
 COMMAND = sys.executable, "-m", __spec__.name
+LOOK_S = 0.5  # between twins' words, so that none waits long for a child whose peer has failed
 VALUES = 1 << 22  # enough for NCCL to choose as it does for gradients
-MAX_REASON = 300
 _CARD, _PASSED, _FAILED = b"#", b"+", b"-"  # how a child's words begin, in this order
+
+
+class _WrongSum(Exception):
+    pass
 
 
 class Proof:
@@ -62,16 +66,19 @@ class Proof:
                 [*COMMAND, *map(str, given)], env=not_a_rank, pass_fds=[theirs.fileno()],
                 stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL,
             )  # fmt: skip
-        end_s = time.monotonic() + LIMIT_S
+        end_s, own = time.monotonic() + LIMIT_S, b""
         try:
             while True:
-                own = _next_word(line, end_s)
+                own = own or _next_word(line, end_s)
                 if self._child is not child:
                     raise RuntimeError("the group was given up while NCCL was tried")
-                if not (last := max(words := trees.exchange(own))).startswith(_CARD):
+                last = max(words := trees.exchange(own))
+                if last.startswith(_FAILED) or set(words) == {_PASSED}:
                     return last
-                with suppress(OSError):  # its next word says so
-                    line.send([each[1:] for each in words])
+                if all(words):
+                    own = b""
+                    with suppress(OSError):  # its next word says so
+                        line.send([each[1:] for each in words])
         finally:
             child.kill()
             line.close()
@@ -85,12 +92,14 @@ def _best(outcomes: list[bytes]) -> bytes:
 
 
 def _next_word(line: Connection, end_s: float) -> bytes:
+    """Empty while the child is at work."""
     try:
-        if line.poll(max(end_s - time.monotonic(), 0.0)):
+        if line.poll(LOOK_S):
             return line.recv_bytes()
     except (EOFError, OSError):
         return _FAILED + b"its process crashed"
-    return _FAILED + f"it did not end in {LIMIT_S} s".encode()
+    is_late = time.monotonic() > end_s
+    return _FAILED + f"it did not end in {LIMIT_S} s".encode() if is_late else b""
 
 
 def prove(host: str, exchange: Exchange, index: int, size: int, device: torch.device) -> None:
@@ -101,7 +110,7 @@ def prove(host: str, exchange: Exchange, index: int, size: int, device: torch.de
         backend = Needs(gpu=device).form(host, exchange, index, size, Sockets())
         backend.reduce(total := pattern * (index % 3 + 1))()
         if not total.equal(expected):
-            raise RuntimeError("a sum of known values came out wrong")
+            raise _WrongSum
         exchange(b"")  # or a twin that has yet to end it would meet the abort
         return backend
 
@@ -128,8 +137,10 @@ def main() -> None:
         try:
             prove(host, exchange, int(index), int(size), torch.device(device))
             line.send_bytes(_PASSED)
-        except Exception as error:
-            line.send_bytes(_FAILED + " ".join(str(error).split())[:MAX_REASON].encode())
+        except _WrongSum:
+            line.send_bytes(_FAILED + b"a sum of known values came out wrong")
+        except Exception:  # whose words, in the first twin's log, would read as that host's fault
+            line.send_bytes(_FAILED + b"it raised an error, which reduce_over='nccl' would show")
     finally:
         os._exit(0)  # a communicator's destructor may wait for its peers
 
