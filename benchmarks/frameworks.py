@@ -37,14 +37,14 @@ class Record:
     """When each step ended, and how far training moved a sample of the weights."""
 
     def __init__(self, model):
-        self.model, self.times_s = model, []
+        self.model, self.times_s = model, []  # on the clock, and of this process's CPU
         self.first = self.sample()
 
     def sample(self):
         return np.concatenate([each.detach().flatten()[::997] for each in self.model.parameters()])
 
     def stepped(self, *_, **__):
-        self.times_s.append(time.monotonic())
+        self.times_s.append((time.monotonic(), time.process_time()))
 
     def save(self):
         if os.environ["RANK"] == "0":
@@ -158,7 +158,7 @@ def train(options):
 
 
 def run(options, launcher, *flags):
-    """One run's timed steps in ms, and how far its weights moved."""
+    """One run's timed steps and their CPU time in ms, and how far its weights moved."""
     command = [sys.executable, "-m", *launcher, os.path.abspath(sys.argv[0]), *sys.argv[1:], *flags]
     with tempfile.TemporaryDirectory() as folder:
         environment = os.environ | {"OMP_NUM_THREADS": str(options.threads)}
@@ -166,23 +166,24 @@ def run(options, launcher, *flags):
         if done.returncode or "unverified, since" in done.stdout + done.stderr:
             sys.exit(done.stdout + done.stderr)
         record = np.load(Path(folder, "record.npz"))
-        return 1000 * np.diff(record["times_s"][UNTIMED - 1 :]), record["moved"]
+        return 1000 * np.diff(record["times_s"][UNTIMED - 1 :], axis=0).T, record["moved"]
 
 
-def take_turns(options, *flags):
+def take_turns(options):
     torchrun = ["torch.distributed.run", "--standalone", "--local-addr=127.0.0.1"]
-    elastic = ["firstfault", "run", "--elastic", f"--local-hosts={options.ranks}", *flags]
+    elastic = ["firstfault", "run", "--elastic", f"--local-hosts={options.ranks}"]
     ratios = []
     for _ in range(options.rounds):
         ddp_ms, expected = run(options, [*torchrun, f"--nproc-per-node={options.ranks}"])
         ours_ms, moved = run(options, elastic, "--elastic")
         apart = np.linalg.norm(moved - expected) / np.linalg.norm(expected)
-        for name, ms in ("DDP", ddp_ms), ("firstfault", ours_ms):
+        for name, (ms, cpu_ms) in ("DDP", ddp_ms), ("firstfault", ours_ms):
             print(f"{name} {np.median(ms):.0f} ms ({ms.min():.0f}-{ms.max():.0f})", end=", ")
+            print(f"CPU {np.median(cpu_ms):.0f} ms", end="; ")
         print(f"weights {apart:.0e} apart", flush=True)
         if not apart < ROUNDING:
             sys.exit("The two runs did not train alike.")
-        ratios.append(np.median(ours_ms) / np.median(ddp_ms))
+        ratios.append(np.median(ours_ms[0]) / np.median(ddp_ms[0]))
     print(f"{np.median(ratios):.3f} times DDP's step")
 
 

@@ -44,7 +44,8 @@ def size() -> int:
 
 
 def rank() -> int:
-    return int(os.environ.get("RANK", 0))
+    """A standby passes for the last rank, since a sampler refuses any beyond that."""
+    return min(int(os.environ.get("RANK", 0)), size() - 1)
 
 
 @cache

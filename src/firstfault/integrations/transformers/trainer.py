@@ -16,7 +16,7 @@ from typing import Any
 
 import torch
 import transformers
-from torch.utils.data import DataLoader, IterableDataset
+from torch.utils.data import DataLoader, DistributedSampler, IterableDataset
 
 from firstfault.integrations import check_settings
 from firstfault.integrations.batches import Batches
@@ -78,7 +78,14 @@ class Trainer(transformers.Trainer):  # type: ignore[misc]
     def set_initial_training_values(self, args: Any, dataloader: Any) -> Any:
         is_loader = isinstance(dataloader, DataLoader) and dataloader.batch_sampler is not None
         is_stream = is_loader and isinstance(dataloader.dataset, IterableDataset)
+        sampler = getattr(getattr(dataloader, "batch_sampler", None), "sampler", None)
         unsupported = {
+            "a training loader that accelerator.prepare has not made": (
+                not hasattr(dataloader, "end_of_dataloader")
+            ),
+            "a DistributedSampler, since accelerate divides the data": (
+                isinstance(sampler, DistributedSampler)
+            ),
             "a training loader that is no DataLoader of batches": not is_loader,
             "an IterableDataset, since any replica must be able to read any batch": is_stream,
         }
