@@ -68,3 +68,29 @@ def test_a_control_is_alike_in_all_though_the_first_replica_has_never_counted(jo
     """
     done = job(script, hosts=3)
     assert done.status == 0 and "unverified" not in done.output and len(done.told("Verdict")) == 1
+
+
+@pytest.mark.parametrize(
+    ("line", "is_refused"),
+    [
+        (
+            'optimizer.param_groups[0]["lr"] = 0.01 / (1 + step.number); counts.whole = step.number',
+            False,
+        ),
+        ("counts.whole += step.number == 4", True),
+    ],
+    ids=["sets", "adds"],
+)
+def test_a_control_shows_a_change_before_the_reduction_only_if_it_adds_up(job, line, is_refused):
+    script = """
+        firstfault.rank.numbers.review.PATROL_STEPS = 4
+        job.track(model, optimizer, counts)
+        for step in job.steps(6, manual=True):
+            with step:
+                exec(sys.argv[1])
+                (model(torch.ones(2) + step.batch / 99) - 3).square().mean().backward()
+                step.reduce()
+                optimizer.step(), optimizer.zero_grad()
+    """
+    done = job(script, line)
+    assert (done.status, "changes tracked state before" in done.output) == (is_refused, is_refused)

@@ -112,7 +112,7 @@ class Reports:
         chosen = counted if flags & Ask.CONTROL else counted[1:3]
         if chosen and (flags & Ask.CONTROL or self._runtime.replica in chosen):
             inputs = attempt.control_inputs(chosen[0])
-            point.numbers.begin_with_a_control(chosen[0], inputs, point.digest_at_top())
+            point.numbers.begin_with_a_control(chosen[0], inputs, point.passing_digest)
 
     def offer(
         self, step: Step, attempt: Attempt, parameters: list[torch.Tensor], own: bytes
