@@ -49,3 +49,12 @@ def test_it_says_how_far_behind_it_is_and_takes_no_host_for_unheard(monkeypatch)
 @pytest.mark.parametrize("seed", [8116, 8150])
 def test_a_replica_whose_front_is_slow_is_not_taken_for_one_that_its_twins_left_behind(seed):
     assert trial("attribution", seed).endswith("uneven by 10.0 s: 0 []")
+
+
+def test_a_dead_racks_hosts_share_one_verdict_though_they_were_last_read_seconds_apart():
+    job = {"tp": 1, "pp": 4, "dp": 3, "spares": 4, "hosts_per_rack": 4, "coordinators": 3}
+    with behind(6.0, from_s=5.0):
+        rack = fault("switch_down", "rack1", at_s=AT_S)
+        played = real_timings.play(rack, job=job, timing=TIMING, duration_s=130)
+    assert played.answers == [("attributed", "h4", "h5", "h6", "h7")]
+    assert played.plans == [("partial", 1)]
