@@ -1,0 +1,74 @@
+# A coordinator that is behind
+
+## The problem
+
+An earlier run at 131,072 ranks named dead hosts after up to 19 s, gave two hangs of three no sit-out, and called a
+training job stuck six times. All of that came after a dead rack and the loss of two coordinators, so the guess was that one of
+those left something behind. The code of 0.3.0 did likewise on machines: a hang sat out after 18 s and was named after 75 s,
+and a dead rack's plan took 109 s beside idle spares.
+
+Neither the rack nor the restart is the cause. They only add work.
+
+## How it was found
+
+Work is free in virtual time, and the tests of starved coordinators pause them whole, which the roster notices. Nothing had a
+coordinator that runs all the time and reads too slowly. `tests/virtual/behind.py` puts a front's own backlog before each core,
+and reads it at a fixed rate, so that one pass over a dozen real agents takes as long as one over 16,384 would.
+
+A host was *unheard* after 2.5 heartbeats, and a heartbeat that followed such a gap was doubted, since it may have lain in a
+queue. The gap was measured from when the deciding process took the last one. So once a pass took over 2.5 periods, every
+heartbeat followed a gap. No move was believed, so the job seemed stuck. No late rank was believed, so nobody sat out. And no
+heartbeat could take the cheap way for calm ones, which kept the pass long.
+
+Four replicas of two hosts, 10 s steps, and heartbeats every 0.5 s. One run each; seconds after the fault.
+
+| A pass takes | Fault | Before | With ages by how far it has read |
+|---|---|---|---|
+| 1.5 s | Hang | No sit-out, and the job stood for 60 s. Named after 20 | Sits out after 3.6, named after 13 |
+| 2.2 s | Hang | No sit-out, and the job stood for 85 s. Named after 22 | 3.6, 14.5 |
+| 2.2 s | Dead host | Named after 51 | Named after 8.3 |
+| 2.2 s | Dead port | Named after 7.5. Then "the job is stuck", while it trained | Named after 5.8, and nothing else |
+| 6 s | Hang | Not run. With 5 s, no sit-out and no verdict at all | 4.6, 37 |
+| 6 s | Dead host | Not run | Sits out after 12, named after 17 |
+
+The simulator's checker did not object to the false verdict, since it names nobody. The tests assert the answers themselves.
+
+## Options
+
+| Option | Result |
+|---|---|
+| More patience as the backlog grows | Not built. Probing already has such a slack. It would be one more clock that must guess at the backlog, which is known |
+| Date each heartbeat by its arrival | Not built. A coordinator that is behind would hear nobody in time, and hold no report current, so it would be safe and useless |
+| Age all that hosts say by how far it has read | Kept. It lives a little in the past, and subtracts that from how long a stall has lasted |
+| Let it propose after its peers | Built, and removed. Coordinators fall behind together, so it only added a second |
+| Pass heartbeats that tell of a failure ahead of the rest | Built, and removed. They overtook their hosts' own reports, which then never counted as current. With 2.2 s passes a dead port was named after 18 s, and a hang not at all |
+
+## What else kept it behind
+
+| Cause | Seen | Change |
+|---|---|---|
+| Acks come late, so agents send their reports again, and each copy joined the front's queue | With 1.5 s passes the backlog grew by a second each second, and a hang got no answer. On machines the median ack took 5 to 46 s | One copy waits |
+| A stall that the first 128 reports did not explain in time had 2,048 more hosts asked | Thousands of reports after each long step | Not while it is behind |
+| Hosts that a restarted coordinator had yet to greet counted as silent | It asked for probes of 256 at a time, whose results went to every coordinator | Their clocks restart while new hosts come in waves |
+
+The first of these hid the false verdict from our first replays: the coordinator was so far behind that it said nothing.
+
+## Fronts that differ
+
+The fuzzer's scenarios ran against such coordinators: 87 with even fronts had no wrong answer. Of 78 more, in about half of which
+one front lagged by 20 heartbeats, two dropped a sound replica. Its old heartbeats showed it waiting where newer ones of its
+twins had got through, and they were dated by when they were taken. They are now dated by how far all fronts have been read.
+
+## A rack that was named twice
+
+In two runs on machines, some of a dead rack's hosts got a second verdict after its plan. A coordinator that is behind reads the
+last heartbeats of hosts that die together up to a pass apart, so they reach the stall limit apart. The plan took the first, and
+the rest were followed as hosts that had left. With 6 s passes, three of four were named again. While it is behind, the plan now
+waits about that long for the rest. It came 15 s later in that run, and the replica had long sat out.
+
+## Real coordinators on too few cores
+
+`benchmarks/crowded_cluster.py` ran five coordinators and 16,384 light hosts on four cores of a busy machine. Each deciding
+process got 0.1 core and each front 0.09, less than it takes to decrypt what arrives. They fell 60 s behind, said so, and recorded
+nothing false in four minutes. We stopped it before they had answered the dead rack. So the full size has been judged only on
+a cluster.
