@@ -146,6 +146,11 @@ def test_weights_that_part_after_a_copy_end_the_job_with_both_causes_and_no_host
     assert [line.split()[3] for line in done.told("Verdict")] == ["node1:"]  # for its death
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new process outvotes nobody")
+def test_a_weight_that_flips_in_a_joiners_only_twin_is_not_copied_to_it(job):
+    assert all(note["weight"] < 100 for note in job(AFTER_A_COPY, "host", 1).notes)
+
+
 @pytest.mark.parametrize("cause", ["host", "untracked setting"])
 def test_a_joiner_that_differs_from_its_only_twin_takes_its_state_and_names_both_causes(job, cause):
     """Both change the same weights of the same process. By the setting, those are the right ones."""

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from firstfault.agent.core.contract import NoInventory
 from firstfault.agent.core.traffic import Traffic
 from firstfault.observe.roster import Roster
+from firstfault.records import SitOut
 from firstfault.sim.checker.run import Run
 from firstfault.sim.checker.verdicts import no_sound_host_is_convicted, wrongly_named
 from firstfault.sim.physical.adapters import Adapters
@@ -270,3 +271,18 @@ def test_nor_between_two_wrong_members_and_one_but_for_the_names_of_a_new_operat
     assert ours != theirs
     swapped = "allgather".join(x.replace("allgather", "allreduce") for x in ours.split("allreduce"))
     assert swapped == theirs
+
+
+def test_a_host_that_slows_down_as_its_agent_sleeps_looks_frozen_until_it_sits_out(monkeypatch):
+    stall_agents(monkeypatch)
+    monkeypatch.setattr(Physics, "kernel_runs", lambda *_: True)
+    when = {"at_s": 30.5, "for_s": 19}
+    frozen = [fault("host_freeze", "h1", **when)]
+    slow = [fault("reporter_crash", "h1", stand_in=False, **when), fault("straggler", "h1", **when)]
+    timing = {"step_s": 10.0, "collective_timeout_s": 600.0}
+    tables = {"job": FLAT, "timing": timing, "duration_s": 85}
+    run = Run(scenario := scene(*slow, **tables), play(scenario).observer.history)
+    (sit_out,) = (each for each in run.decisions if isinstance(each.record, SitOut))
+    look_alike(
+        [], frozen, slow, tables, lambda w: w.scheduler.now_s > run.zero_s + sit_out.at_s - 0.5
+    )

@@ -55,4 +55,4 @@ We tried again to close those two steps, on paper.
 | Let the elder hash its weights after each update | A wrong update is hashed as it is, and the lines after the block may change weights |
 
 None touches the longer time in which the elder trains alone. So the copy stays, and the log now names both causes and what to do.
-`test_a_joiner_that_differs_from_its_only_twin_takes_its_state_and_names_both_causes` and `test_an_update_that_a_replica_makes_alone_stands_whatever_its_cause` each run both executions.
+`test_a_joiner_that_differs_from_its_only_twin_takes_its_state_and_names_both_causes` and `test_an_update_that_a_replica_makes_alone_stands_whatever_its_cause` each run both executions. The [second reader](../../checks-that-changed-for-0.4.0.md#the-last-changes) kept the first as an open bug, since a copy is not the safer action.
