@@ -20,7 +20,7 @@ A control that differs is tested as any batch is, so shakes, tries and slips are
 
 The control's own state first came from the lowest replica. One that had never counted has none on record, so each twin would have used its own generator, and all would have differed. It now comes from a replica that counted in the last step.
 
-We also first took the state's digest at the step's top, to see whether the control's attempt had moved it. That would have refused, at its first patrol, every script that sets its rate at the top of its block. No test had one, and reading found it. The digest is now taken after the control's passes, as it is after a replica's own before any other repeat.
+We also first took the state's digest at the step's top, to see whether the control's attempt had moved it. That would have refused, at its first patrol, every script that sets its rate at the top of its block. No test had one, and reading found it. The digest is now taken after the control's passes, and a difference only has the replica run its own batch again, since a block may also set tracked state from its random numbers.
 
 ## The record beside a checkpoint
 

@@ -77,13 +77,15 @@ def test_a_control_is_alike_in_all_though_the_first_replica_has_never_counted(jo
             'optimizer.param_groups[0]["lr"] = 0.01 / (1 + step.number); counts.whole = step.number',
             False,
         ),
+        ("counts.whole = int(torch.randint(10**6, []))", False),
         ("counts.whole += step.number == 4", True),
     ],
-    ids=["sets", "adds"],
+    ids=["sets", "draws", "adds"],
 )
 def test_a_control_shows_a_change_before_the_reduction_only_if_it_adds_up(job, line, is_refused):
     script = """
         firstfault.rank.numbers.review.PATROL_STEPS = 4
+        torch.manual_seed(0)
         job.track(model, optimizer, counts)
         for step in job.steps(6, manual=True):
             with step:
