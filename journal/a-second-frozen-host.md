@@ -22,6 +22,8 @@ The survivors' stall, with 1 s steps, in virtual time. `tests/policy/test_frozen
 
 The wait exists because a sleeper can hide the real cause, and its probes count for nothing. If every other replica's hosts have been heard throughout, there is nothing to hide behind. With a standby, a wrong guess costs the step in flight and no other.
 
+We first let a lone silence count at once beside a late rank of its own replica too. An existing test showed that on a starved site that drops a replica which is merely half a pass late. So the shorter wait holds only once the whole job waits.
+
 ## A sound replica that sat out
 
 A starved agent slept through a step in which its replica was the slowest, by uneven passes. One twin had waited 9 s, which was taken for the whole job's wait.

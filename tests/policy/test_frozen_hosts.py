@@ -50,3 +50,13 @@ def test_an_agent_that_sleeps_alone_drops_nobody(monkeypatch, standby):
     asleep = fault("reporter_crash", "h1", at_s=5.0, for_s=15, stand_in=False)
     played = play(asleep, job=JOB | {"standby": standby}, timing=QUICK, duration_s=25)
     assert played.sit_outs == [] and stall_s(played, 1.0) < 0.05
+
+
+@pytest.mark.parametrize(("standby", "most_s"), [(0, 3.5), (1, 2.0)])
+def test_nor_does_a_brief_freeze_put_it_off_in_a_replica_of_two_hosts(standby, most_s):
+    played = play(
+        fault("host_freeze", "h0", at_s=5.35, for_s=1.5),
+        fault("host_freeze", "h4", at_s=15.4, for_s=15),
+        job=JOB | {"pp": 2, "standby": standby}, timing=QUICK, duration_s=35,
+    )  # fmt: skip
+    assert played.sit_outs[-1] == (2,) and stall_s(played, 1.0) < most_s

@@ -4,8 +4,8 @@ Its host and its network may be sound all the while. So a failed ping shows a cu
 was awake for it, and a silence that the kernel does not share must outlast what agents have lately
 slept for, as a rank's stillness must outlast what it needed.
 
-Only sleepers can hide what the job really waits for. So a silence that is the job's only one need
-outlast no other host's sleep.
+Only sleepers can hide what the job really waits for. So a silence that is the job's only one, and
+that the whole job waits for, need outlast no other host's sleep.
 """
 
 from collections.abc import Iterator

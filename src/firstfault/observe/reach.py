@@ -307,6 +307,11 @@ class Reach:
         due_s = min(self._now_s, self._roster.read_to_s) - self._roster.timing.probe_timeout_s
         return self._heard_at_s.get(host, inf) < due_s
 
+    def may_sleep_as_others_did(self, host: str) -> bool:
+        """If so, only the whole job's wait for it shows that its ranks have stopped."""
+        asleep_s = self._now_s - self._asleep_since_s.get(host, -inf)
+        return asleep_s < self._late.may_sleep_s(self._roster.timing, self._now_s)
+
     def _may_be_asleep(self, host: str) -> bool:
         """Such a host gets handshakes, but pings would only add to its agent's work."""
         asleep_s = self._now_s - self._asleep_since_s.get(host, -inf)

@@ -209,7 +209,8 @@ class SitOuts:
         for part, late in trouble.late("idle", self._twins.may_be_behind):
             if self._twins.is_behind(part, late) and self._has_stopped(part, late):
                 return Cause(part.host, f"rank {late.rank} has not moved for {late.for_s:.1f} s")
-        if cut_off and any(self._is_held_up(*each) for each in trouble.late("inside")):
+        is_cut_off = cut_off and not self._reach.may_sleep_as_others_did(cut_off.host)
+        if is_cut_off and any(self._is_held_up(*each) for each in trouble.late("inside")):
             return cut_off
         if any(self._twins.is_behind(*each) for each in trouble.first_late("inside")):
             return self._deadlock(replica, trouble)
