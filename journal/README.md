@@ -24,6 +24,7 @@ guesses. An entry describes the code as it was when the entry was written, so it
 - [One clock for each stall](one-clock-for-each-stall.md)
 - [A starved machine named sound hosts](a-starved-machine.md)
 - [Provisional verdicts, and one deadline](early-verdicts.md)
+- [How the last rows of wrong answers ended](the-rows-of-wrong-answers.md)
 
 ## Plans, sitting out and the pool
 
@@ -42,6 +43,8 @@ guesses. An entry describes the code as it was when the entry was written, so it
 - [Derive what a host is owed](derive-what-a-host-is-owed.md)
 - [A flapping switch, and a broken host that nobody set aside](who-went-with-it.md)
 - [Evidence that cannot be dated](evidence-with-no-date.md)
+- [A second frozen host held the job for 51 s](a-second-frozen-host.md)
+- [A standby and a global batch in the simulator](a-standby-in-the-simulator.md)
 
 ## The step and PyTorch
 
@@ -68,6 +71,14 @@ guesses. An entry describes the code as it was when the entry was written, so it
 - [State is loaded once](state-is-loaded-once.md)
 - [A host tests itself, and a comparison convicts nobody](a-host-tests-itself.md)
 - [The first run on a GPU](the-first-run-on-a-gpu.md)
+- [A standby shares or shadows](a-standby-shares-or-shadows.md)
+- [Where a healthy step's time goes](where-a-healthy-step-goes.md)
+- [Fused checks](fused-checks.md)
+- [The passes of the checks](the-passes-of-the-checks.md)
+- [A rank's cost is flat in the replicas](a-flat-sum.md)
+- [NCCL proves itself](nccl-proves-itself.md)
+- [Hugging Face and Lightning, by one line](frameworks-by-one-line.md)
+- [Megatron-Core](megatron.md)
 
 ## The host and the launcher
 
@@ -99,6 +110,8 @@ guesses. An entry describes the code as it was when the entry was written, so it
 - [Which TLS transport](transport.md)
 - [Front processes, and 16,384 hosts](fronts.md)
 - [What a heartbeat costs](cost-of-a-heartbeat.md)
+- [A coordinator that is behind](a-coordinator-that-is-behind.md)
+- [What the deciding process spends](what-the-decider-spends.md)
 - [Opening what earlier releases wrote](opening-older-data.md)
 - [Time-outs between coordinators, and evidence for an excusal](time-outs-between-coordinators.md)
 - [What a `recover` goes on without](what-a-recover-goes-on-without.md)
@@ -117,6 +130,7 @@ guesses. An entry describes the code as it was when the entry was written, so it
 - [Weak evidence in collected logs gives a lead](leads-from-logs.md)
 - [Reading other programs' words from their source](other-programs-words.md)
 - [Lost time with no verdict](lost-time-with-no-verdict.md)
+- [What operators are told of a standby](counting-a-standby.md)
 
 ## Testing
 
@@ -143,6 +157,9 @@ guesses. An entry describes the code as it was when the entry was written, so it
 
 ## Runs at full size
 
+- [Where the time goes](where-the-time-goes.md)
+- [The simulator's CPU](the-simulators-cpu.md)
+- [What a simulated rank pays, and goodput](what-a-simulated-rank-pays.md)
 - [The baseline](first-working.md)
 - [Speed of the first release](speed-of-the-first-release.md)
 - [A coordinator that falls behind must be asked for less](overload-at-full-size.md)
