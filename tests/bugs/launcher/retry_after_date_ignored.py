@@ -7,13 +7,15 @@ import time
 
 from common import CONTROL, PORT, XID_79, main, need
 
-posts = []
+posts, ids = [], []  # of the first hook; the alarm that no spare is left is another
 
 
 class Webhook(http.server.BaseHTTPRequestHandler):
     def do_POST(self):
         self.rfile.read(int(self.headers["Content-Length"]))
-        posts.append(time.time())
+        ids.append(self.headers["Idempotency-Key"])
+        if ids[-1] == ids[0]:
+            posts.append(time.time())
         left = posts[0] + 20 - time.time()
         self.send_response(429 if left > 1 else 200)
         date = email.utils.formatdate(posts[0] + 20, usegmt=True)
@@ -39,7 +41,7 @@ def show(bench):
     bench.write("s0.kmsg", XID_79 + "\n")
     need("the webhook is delivered", lambda: posts and posts[-1] > posts[0] + 19)
     times = [round(each - posts[0]) for each in posts]
-    return len(posts) > 2, f"it was called at {times} s"
+    return len(posts) > 2, f"it was called at {times} s, of {ids}"
 
 
 main(show)
