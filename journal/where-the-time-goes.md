@@ -216,3 +216,290 @@ of 4,000, and each host's window of eight could not keep up.
 3. Does the largest job pass, now that the decider ages what it hears by how far it has read, and walks the job less?
 4. Over 32 faults at 24,576 ranks, with a standby and two coordinators lost, what do the survivors lose, with and without a global batch?
 5. What do they lose over 32 faults at 131,072 ranks, and what is the goodput?
+
+## The largest job again
+
+The scenario and the number of machines stayed as they were. Each run had other machines, and the last two shared a cluster with the runs of the next section.
+
+| Code | Dead host: out, named | Hang | Dead rack, with two coordinators killed | Its plan | Second hang | Urgent batch: typical | Checks |
+|---|---|---|---|---|---|---|---|
+| `65983b83` | 2.6, 6.9 | 4.1, 12.9 | 7.9, 8.7 for three hosts and 21 for the rest | 109 | 18.3, 74.8 | 19 | Failed |
+| `64b04db7` | 1.7, 8.2 | 2.2, 11.9 | 14.3, 64.7 | 85 | 49.9, 40.2 | 19 | Failed |
+| `f5285d5b` and `a063cca3` | 1.7, 6.6 | 2.3, 13.4 | 9.9, 20.0 | 61 | 2.3, 11.7 | 3.4 | All held |
+
+The second run had a cheaper decider, which ages what it hears by how far it has read, heartbeats twice as often, and bulk lines gathered by epoch. We had
+expected it to pass. It was worse, for two causes that no smaller run had shown:
+
+| Seen | Cause | Change | Its gain by itself |
+|---|---|---|---|
+| The rack was named after 65 s, and a sixth of the deciders' time went to the verifier | The job stood, so probers waited in the vote. For each probe the verifier looked up the holder of each of the vote's 131,072 ranks | It asks whether the host's ranks are members | That bundle replays in 0.19 s, and took 32.7 s |
+| With no storm and no fault, three deciders did nothing else for 70 s, and urgent batches waited up to 185 s | A frozen coordinator was excused, and came back while its peers were still copying each other. Their sources were never cleared, so each ping unpacked an inventory of 16,384 streams. A proposal pings every 25 ms, and so could never end | An inventory that is held is not chased | It took 97% of those deciders' time, and shows in no later profile |
+| Bulk batches waited 12 s in the first run | Epochs alternated | Bulk lines are gathered by epoch | 5.4 million batches became 1.6, and the typical wait 0.15 s |
+
+In that run a coordinator that was behind also named two of the rack's hosts again, after the rack's plan. They were dead, so no check objected. It was not traced.
+
+These are the third run's tables. None of its 65 million acknowledged events was lost.
+
+**Faults, in seconds**
+
+| Fault | Into its step | Named | Back | Replica-steps dropped | Lost | Lateness taken off that | Lost in steps with a new view | Limit |
+|---|---|---|---|---|---|---|---|---|
+| gpu | 3.0 | 0.80 | 30.53 | 2 | 1.63 | 1.84 | 0.55 | 0.12 |
+| host | 7.0 | 6.56 | 89.40 | 3 | 1.89 | 1.84 | 0.73 | 0.12 |
+| hang | 1.0 | 13.39 | 84.56 | 8 | 1.84 | 2.46 | -0.01 | 0.12 |
+| rack | 5.0 | 20.01 | 95.73 | 5 | 9.18 | 1.84 | 7.90 | 0.12 |
+| second-hang | 4.0 | 11.72 | 91.27 | 11 | 10.21 | 6.76 | 5.91 | 0.12 |
+
+**Seconds until half, 90% and all had finished (and the limit)**
+
+| Phase | gpu_fatal (1) | host_crash (2) | gpu_hang (2) |
+|---|---|---|---|
+| symptom | 0.65, 0.83, 1.43 (0.00) | 5.94, 6.14, 10.68 (0.00) | 2.40, 2.59, 3.58 (0.00) |
+| detection | 0.17, 0.17, 0.17 (0.00) | 5.58, 5.58, 9.65 (0.00) | 2.10, 2.10, 2.13 (1.00) |
+| sit-out | 0.93, 1.18, 1.18 (0.00) | 5.94, 11.90, 21.94 (0.00) | 2.34, 2.48, 2.58 (1.00) |
+| view delivered | 0.68, 1.07, 2.43 (0.00) | 5.95, 6.34, 14.26 (0.00) | 2.42, 2.75, 5.71 (1.00) |
+| regroup | 1.91, 2.22, 2.35 (0.70) | 7.13, 7.54, 12.38 (0.70) | 3.58, 4.04, 5.11 (1.70) |
+| step committed | 8.13, 8.21, 8.57 (7.00) | 9.09, 9.18, 13.65 (4.00) | 8.59, 8.67, 10.46 (7.50) |
+| verdict | 0.93, 1.18, 1.18 (0.00) | 13.36, 14.49, 21.94 (0.00) | 12.67, 13.12, 13.72 (1.00) |
+| plan | 0.93, 1.18, 1.18 (0.00) | 56.37, 56.57, 61.39 (0.00) | 56.98, 65.54, 70.25 (1.00) |
+| storm acknowledged | 62.38, 63.94, 64.60 (60.00) | 68.07, 69.56, 74.87 (60.00) | 64.37, 65.99, 70.17 (60.00) |
+| restart | 0.44, 0.46, 0.48 (0.00) | 56.17, 56.19, 60.92 (0.00) | 56.77, 56.79, 60.27 (1.00) |
+| rejoin | 30.57, 30.58, 30.65 (25.00) | 92.58, 92.62, 96.59 (25.00) | 87.94, 87.97, 91.35 (26.00) |
+
+**Single requests, in ms**
+
+|  | Count | Typical | Slowest 1% | Worst |
+|---|---|---|---|---|
+| An urgent batch is acknowledged | 23,721 | 3,444 | 11,585 | 23,170 |
+| A bulk batch is acknowledged | 1,511,206 | 362 | 1,218 | 6,889 |
+| The simulator wakes a rank late by | 5,697,247 | 2 | 54 | 1,448 |
+| The simulator wakes an agent late by | 12,013,213 | 1 | 152 | 6,889 |
+| A step with no new view | 15 | 11,030 | 11,557 | 11,557 |
+
+**What ranks did in a step, in seconds**
+
+|  | No new view | gpu_fatal | host_crash | gpu_hang |
+|---|---|---|---|---|
+| Computing | 8.755 | 8.293 | 8.657 | 8.634 |
+| Sending gradients | 0.242 | 0.242 | 0.365 | 0.242 |
+| Waiting for its own replica | 1.013 | 1.496 | 1.160 | 1.158 |
+| Waiting for twins' gradients | 0.240 | 0.392 | 2.531 | 0.449 |
+| Forming a group | 0.000 | 0.000 | 0.087 | 0.000 |
+| Waiting for the vote | 0.761 | 0.622 | 1.311 | 0.477 |
+| Other waits | 0.000 | 0.000 | 0.742 | 0.000 |
+
+**What machines did until 90% had stepped (and at other times)**
+
+| Machines of | Computing | In the kernel, mostly sending | Waiting for the disk | Stolen | Idle |
+|---|---|---|---|---|---|
+| Hosts | 27.6% (20.6%) | 10.6% (8.9%) | 0.1% (0.1%) | 9.5% (9.4%) | 52.2% (61.1%) |
+| Coordinators | 35.6% (37.6%) | 28.4% (26.3%) | 0.3% (0.3%) | 5.5% (4.5%) | 30.1% (31.3%) |
+
+**Cores that each machine's processes used**
+
+| Role | In faults | At other times | Most | Queued for a core, in faults | CPU s |
+|---|---|---|---|---|---|
+| agents | 1.86 | 1.34 | 3.65 | 0.66 | 21,354 |
+| decider | 0.79 | 0.70 | 1.04 | 0.13 | 1,092 |
+| each of 4 fronts | 0.37 | 0.34 | 0.88 | 0.15 | 527 |
+| each of 4 gateways | 0.18 | 0.14 | 0.84 | 0.20 | 230 |
+| API | 0.17 | 0.42 | 1.01 | 0.01 | 590 |
+| harness | 0.04 | 0.02 | 0.59 | 0.02 | 430 |
+| ranks | 0.72 | 0.55 | 3.03 | 0.34 | 8,677 |
+
+**The last tenth of the hosts**
+
+| Phase | On the slowest tenth of the machines | Their machines' slowness | Their machines were busy (all were) | Of the loud hosts, among them |
+|---|---|---|---|---|
+| symptom | 30% | 1.12 | 72% (59%) | 12% |
+| view delivered | 36% | 1.14 | 66% (46%) | 20% |
+| regroup | 47% | 1.19 | 69% (45%) | 14% |
+| step committed | 31% | 1.12 | 63% (47%) | 14% |
+| storm acknowledged | 11% | 1.04 | 42% (39%) | 1% |
+| restart | 30% | 1.16 | 83% (59%) | 0% |
+| rejoin | 40% | 1.17 | 74% (43%) | 0% |
+
+## The second table: 32 faults with a standby
+
+`bench job --like scenarios/tessellate-standby.toml --kind gpu_fatal --kind host_crash --kind nic_down --kind gpu_hang --each 8 --every 3 --lose some --seed 11`
+drew the faults. Twelve came with two coordinators killed or frozen for 5 s. It ran once without `microbatches` and once with 32, on `64b04db7` with a pack's ranks publishing together, on
+machines like the first table's. A fault every three steps is 23 times the design's rate, so two storms overlapped, and the one standby was nearly always in use.
+
+### Each replica with its own batch
+
+Every check held, and none of 78 million acknowledged events was lost. The target for the first three kinds is a mean of 0.3 s and at most 2 s. **It is missed.**
+Each fault has had 0.68 s of lateness taken off its loss.
+
+| Mean and worst, s | Named | Lost | Lost in steps with a new view | Limit | Replica-steps dropped |
+|---|---|---|---|---|---|
+| Dead GPU (8) | 0.39, 0.52 | 0.55, 1.43 | 0.19, 1.30 | 0.23, 1.00 | 48 |
+| Dead host (8) | 3.99, 4.48 | 0.98, 3.12 | 0.50, 2.34 | 0.16, 0.41 | 40 |
+| Dead port (8) | 3.18, 3.30 | 1.17, 3.51 | 0.71, 2.74 | 0.22, 0.94 | 37 |
+| All three (24) | 2.52, 4.48 | 0.90, 3.51 | 0.47, 2.74 | 0.20, 1.00 | 125 |
+| Hang (8) | 11.20, 11.80 | 1.63, 8.30 | 0.86, 4.38 | 0.12, 0.12 | 44 |
+
+The last hang is charged the run's last 13 steps. Five of them took 11.0 to 11.7 s, while machines were being added to the cluster. The other hangs cost a mean of 0.67 s, and at most 3.02 s.
+
+**Faults, in seconds**
+
+| Fault | Into its step | Named | Back | Replica-steps dropped | Lost | Lateness taken off that | Lost in steps with a new view | Limit |
+|---|---|---|---|---|---|---|---|---|
+| gpu_hang.0 | 6.3 | 10.94 | 108.62 | 0 | 0.09 | 0.68 | -0.14 | 0.12 |
+| nic_down.1 | 4.2 | 3.11 | 100.73 | 3 | 0.20 | 0.68 | -0.15 | 0.12 |
+| nic_down.2 | 5.1 | 3.25 | 110.11 | 6 | 0.79 | 0.68 | 0.17 | 0.12 |
+| host_crash.3 | 7.2 | 4.09 | 110.63 | 7 | 1.50 | 0.68 | 0.67 | 0.12 |
+| gpu_fatal.4 | 6.0 | 0.44 | 55.94 | 6 | 0.31 | 0.68 | -0.01 | 0.12 |
+| host_crash.5 | 5.4 | 4.48 | 102.87 | 6 | 0.24 | 0.68 | -0.12 | 0.12 |
+| nic_down.6 | 9.9 | 3.13 | 109.01 | 4 | 3.51 | 0.68 | 2.74 | 0.94 |
+| gpu_fatal.7 | 9.9 | 0.25 | 54.05 | 6 | 1.43 | 0.68 | 1.30 | 1.00 |
+| nic_down.8 | 8.6 | 3.17 | 106.03 | 5 | 1.19 | 0.68 | 0.87 | 0.12 |
+| gpu_fatal.9 | 0.8 | 0.40 | 61.30 | 4 | 0.27 | 0.68 | 0.00 | 0.12 |
+| host_crash.10 | 3.0 | 3.82 | 111.47 | 5 | 0.41 | 0.68 | 0.16 | 0.12 |
+| host_crash.11 | 4.5 | 4.06 | 110.12 | 4 | 0.28 | 0.68 | -0.09 | 0.12 |
+| host_crash.12 | 0.1 | 3.79 | 104.51 | 6 | 0.51 | 0.68 | -0.05 | 0.12 |
+| gpu_fatal.13 | 2.5 | 0.46 | 60.51 | 7 | 0.97 | 0.68 | 0.24 | 0.12 |
+| gpu_fatal.14 | 3.4 | 0.34 | 59.11 | 6 | 0.62 | 0.68 | 0.15 | 0.12 |
+| host_crash.15 | 2.4 | 4.28 | 111.03 | 2 | 0.53 | 0.68 | 0.19 | 0.12 |
+| gpu_hang.16 | 1.8 | 11.01 | 113.98 | 3 | 0.00 | 0.68 | -0.15 | 0.12 |
+| gpu_fatal.17 | 4.4 | 0.25 | 57.58 | 6 | 0.16 | 0.68 | -0.07 | 0.12 |
+| nic_down.18 | 6.6 | 3.19 | 109.90 | 6 | 0.42 | 0.68 | -0.04 | 0.12 |
+| host_crash.19 | 9.4 | 3.69 | 107.12 | 4 | 3.12 | 0.68 | 2.34 | 0.41 |
+| gpu_hang.20 | -0.6 | 11.04 | 104.23 | 5 | 0.40 | 0.68 | 0.09 | 0.12 |
+| gpu_fatal.21 | 6.9 | 0.46 | 55.19 | 7 | 0.21 | 0.68 | -0.14 | 0.12 |
+| gpu_fatal.22 | 7.8 | 0.52 | 55.81 | 6 | 0.46 | 0.68 | 0.04 | 0.12 |
+| nic_down.23 | 3.0 | 3.14 | 103.04 | 3 | 1.78 | 0.68 | 1.42 | 0.12 |
+| nic_down.24 | 0.9 | 3.16 | 104.01 | 3 | 0.62 | 0.68 | 0.25 | 0.12 |
+| gpu_hang.25 | 3.2 | 11.20 | 114.45 | 6 | 0.27 | 0.68 | -0.09 | 0.12 |
+| host_crash.26 | 8.3 | 3.74 | 109.77 | 6 | 1.27 | 0.68 | 0.93 | 0.12 |
+| gpu_hang.27 | 0.6 | 11.54 | 106.34 | 6 | 0.52 | 0.68 | 0.30 | 0.12 |
+| gpu_hang.28 | 7.9 | 11.80 | 109.85 | 7 | 3.02 | 0.68 | 2.40 | 0.12 |
+| nic_down.29 | 1.5 | 3.30 | 103.21 | 7 | 0.87 | 0.68 | 0.43 | 0.12 |
+| gpu_hang.30 | 4.8 | 10.94 | 113.30 | 6 | 0.42 | 0.68 | 0.08 | 0.12 |
+| gpu_hang.31 | 6.1 | 11.10 | 103.36 | 11 | 8.30 | 2.93 | 4.38 | 0.12 |
+
+**Seconds until half, 90% and all had finished (and the limit)**
+
+| Phase | gpu_hang (8) | nic_down (8) | host_crash (8) | gpu_fatal (8) |
+|---|---|---|---|---|
+| symptom | 2.79, 2.87, 3.38 (0.00) | 1.12, 1.19, 1.60 (0.00) | 1.62, 1.68, 2.17 (0.00) | 0.35, 0.41, 0.87 (0.00) |
+| detection | 2.66, 2.66, 2.86 (1.00) | 0.95, 0.95, 1.09 (0.00) | 1.53, 1.53, 1.78 (0.00) | 0.20, 0.20, 0.25 (0.00) |
+| sit-out | 2.88, 3.02, 6.56 (1.00) | 1.18, 1.36, 6.39 (0.00) | 1.67, 1.95, 6.75 (0.00) | 0.47, 0.68, 6.50 (0.00) |
+| view delivered | 2.80, 2.90, 3.67 (1.00) | 1.13, 1.20, 4.07 (0.00) | 1.64, 1.73, 2.95 (0.00) | 0.37, 0.46, 1.21 (0.00) |
+| regroup | 3.70, 3.86, 6.02 (1.70) | 1.96, 2.21, 4.51 (0.70) | 2.65, 2.70, 6.69 (0.70) | 1.37, 1.47, 9.02 (0.70) |
+| step committed | 6.46, 6.48, 10.98 (6.05) | 5.77, 5.80, 9.88 (5.38) | 5.32, 5.38, 10.39 (5.02) | 5.15, 5.17, 9.72 (4.80) |
+| verdict | 11.11, 11.17, 11.92 (1.00) | 3.20, 3.31, 6.39 (0.00) | 3.95, 4.16, 6.75 (0.00) | 0.47, 0.68, 6.50 (0.00) |
+| plan | 50.91, 51.01, 51.29 (1.00) | 50.15, 50.19, 50.32 (0.00) | 51.03, 51.16, 51.77 (0.00) | 0.47, 0.68, 6.50 (0.00) |
+| storm acknowledged | 63.28, 63.68, 65.62 (60.00) | 61.67, 61.99, 62.44 (60.00) | 62.18, 62.51, 63.69 (60.00) | 60.88, 61.25, 62.41 (60.00) |
+| restart | 50.86, 50.90, 51.24 (1.00) | 50.10, 50.13, 50.29 (0.00) | 50.99, 51.02, 51.55 (0.00) | 0.30, 0.35, 0.52 (0.00) |
+| rejoin | 109.25, 109.26, 114.48 (51.00) | 105.03, 105.04, 110.13 (50.00) | 109.97, 110.00, 111.58 (50.00) | 56.77, 56.80, 61.33 (50.00) |
+
+**Single requests, in ms**
+
+|  | Count | Typical | Slowest 1% | Worst |
+|---|---|---|---|---|
+| An urgent batch is acknowledged | 21,757 | 76 | 1,024 | 2,896 |
+| A bulk batch is acknowledged | 7,015,929 | 512 | 609 | 4,871 |
+| The simulator wakes a rank late by | 4,331,383 | 1 | 19 | 861 |
+| The simulator wakes an agent late by | 12,327,430 | 1 | 27 | 4,096 |
+| A step with no new view | 56 | 10,344 | 11,020 | 11,020 |
+
+**What ranks did in a step, in seconds**
+
+|  | No new view | gpu_hang | nic_down | host_crash | gpu_fatal |
+|---|---|---|---|---|---|
+| Computing | 9.236 | 9.325 | 9.153 | 9.182 | 9.222 |
+| Sending gradients | 0.242 | 0.272 | 0.272 | 0.287 | 0.272 |
+| Waiting for its own replica | 0.574 | 0.491 | 0.644 | 0.636 | 0.569 |
+| Waiting for twins' gradients | 0.154 | 0.191 | 0.152 | 0.128 | 0.122 |
+| Forming a group | 0.000 | 0.179 | 0.173 | 0.232 | 0.075 |
+| Waiting for the vote | 0.261 | 0.230 | 0.349 | 0.339 | 0.215 |
+| Other waits | 0.007 | 0.072 | 0.086 | 0.072 | 0.040 |
+
+**What machines did until 90% had stepped (and at other times)**
+
+| Machines of | Computing | In the kernel, mostly sending | Waiting for the disk | Stolen | Idle |
+|---|---|---|---|---|---|
+| Hosts | 17.0% (13.0%) | 9.2% (8.1%) | 0.1% (0.0%) | 9.8% (9.1%) | 64.0% (69.7%) |
+| Coordinators | 27.1% (25.9%) | 19.0% (18.5%) | 0.3% (0.3%) | 8.4% (8.7%) | 45.3% (46.7%) |
+
+**Cores that each machine's processes used**
+
+| Role | In faults | At other times | Most | Queued for a core, in faults | CPU s |
+|---|---|---|---|---|---|
+| agents | 1.19 | 0.95 | 2.92 | 0.28 | 27,440 |
+| decider | 0.52 | 0.45 | 1.03 | 0.05 | 2,611 |
+| each of 4 fronts | 0.10 | 0.09 | 0.88 | 0.04 | 511 |
+| each of 4 gateways | 0.15 | 0.15 | 1.00 | 0.08 | 832 |
+| API | 0.70 | 0.67 | 1.13 | 0.01 | 3,825 |
+| harness | 0.03 | 0.03 | 0.29 | 0.01 | 911 |
+| ranks | 0.40 | 0.25 | 1.63 | 0.14 | 7,675 |
+
+**The last tenth of the hosts**
+
+| Phase | On the slowest tenth of the machines | Their machines' slowness | Their machines were busy (all were) | Of the loud hosts, among them |
+|---|---|---|---|---|
+| symptom | 20% | 1.02 | 58% (45%) | 6% |
+| view delivered | 22% | 1.02 | 62% (43%) | 13% |
+| regroup | 16% | 1.01 | 52% (37%) | 11% |
+| step committed | 24% | 1.02 | 55% (38%) | 5% |
+| storm acknowledged | 12% | 1.00 | 36% (33%) | 34% |
+| restart | 23% | 1.02 | 59% (39%) | 0% |
+| rejoin | 23% | 1.02 | 55% (35%) | 0% |
+
+The last of all in *sit-out* and *verdict* is a coordinator that was killed or frozen.
+
+**What is over the limit is the time to detect.** Bar the last hang, the three faults that cost over 2 s all came in the last 2.1 s of a step.
+ A port is seen to be down after 1 s, a dead host after 1.5 s and a hang after 2.7 s, and a late regroup then repeats the sum.
+
+### With the global batch kept
+
+@D@ The target is 4.5 and 7 s. **It is missed**, by about the simulator's lateness. Each fault has had 0.81 s taken off.
+
+| Mean and worst, s | Named | Lost | Lost in steps with a new view | Limit | Replica-steps dropped |
+|---|---|---|---|---|---|
+| Dead GPU (8) | 0.40, 0.74 | 5.04, 7.28 | 4.40, 6.39 | 0.44, 1.21 | 37 |
+| Dead host (8) | 3.78, 4.16 | 5.16, 6.09 | 4.59, 5.56 | 0.37, 0.63 | 30 |
+| Dead port (8) | 3.17, 3.31 | 5.14, 6.47 | 4.53, 5.86 | 0.43, 1.15 | 27 |
+| All three (24) | 2.45, 4.16 | 5.12, 7.28 | 4.51, 6.39 | 0.41, 1.21 | 94 |
+| Hang (8) | 11.55, 12.07 | 5.40, 7.44 | 4.63, 6.87 | 0.57, 2.22 | 38 |
+
+**Seconds until half, 90% and all had finished (and the limit)**
+
+| Phase | gpu_hang (8) | nic_down (8) | host_crash (8) | gpu_fatal (8) |
+|---|---|---|---|---|
+| symptom | 2.48, 2.57, 8.24 (0.00) | 0.97, 1.05, 1.60 (0.00) | 1.53, 1.62, 2.13 (0.00) | 0.33, 0.41, 1.43 (0.00) |
+| detection | 2.38, 2.38, 2.89 (1.00) | 0.86, 0.86, 1.27 (0.00) | 1.40, 1.40, 1.71 (0.00) | 0.21, 0.21, 0.51 (0.00) |
+| sit-out | 2.45, 2.82, 8.92 (1.00) | 0.98, 1.01, 8.49 (0.00) | 1.53, 1.71, 8.54 (0.00) | 0.38, 0.62, 8.10 (0.00) |
+| view delivered | 2.49, 2.60, 3.48 (1.00) | 0.98, 1.11, 2.09 (0.00) | 1.54, 1.64, 2.38 (0.00) | 0.34, 0.44, 1.97 (0.00) |
+| regroup | 3.38, 3.61, 4.13 (1.70) | 1.90, 2.08, 2.88 (0.70) | 2.44, 2.54, 2.94 (0.70) | 1.22, 1.31, 2.55 (0.70) |
+| step committed | 8.92, 8.95, 13.73 (4.78) | 9.59, 9.61, 13.28 (5.58) | 9.69, 9.72, 13.97 (5.23) | 9.06, 9.08, 13.28 (5.01) |
+| verdict | 11.66, 12.44, 13.05 (1.00) | 3.17, 3.37, 8.49 (0.00) | 3.75, 4.08, 8.54 (0.00) | 0.38, 0.62, 8.10 (0.00) |
+| plan | 50.90, 51.02, 53.63 (1.00) | 50.38, 50.52, 51.60 (0.00) | 51.17, 51.26, 51.78 (0.00) | 0.38, 0.62, 8.10 (0.00) |
+| storm acknowledged | 63.01, 63.35, 64.27 (60.00) | 61.53, 61.85, 62.59 (60.00) | 62.00, 62.33, 63.06 (60.00) | 60.96, 61.27, 61.87 (60.00) |
+| restart | 50.85, 50.89, 53.40 (1.00) | 50.35, 50.36, 51.32 (0.00) | 51.03, 51.05, 51.64 (0.00) | 0.28, 0.34, 1.56 (0.00) |
+| rejoin | 108.27, 108.29, 114.64 (51.00) | 103.86, 103.88, 114.40 (50.00) | 111.18, 111.21, 117.17 (50.00) | 55.66, 55.68, 59.82 (50.00) |
+
+**Single requests, in ms**
+
+|  | Count | Typical | Slowest 1% | Worst |
+|---|---|---|---|---|
+| An urgent batch is acknowledged | 195,767 | 2,048 | 6,889 | 6,889 |
+| A bulk batch is acknowledged | 7,130,306 | 431 | 609 | 2,048 |
+| The simulator wakes a rank late by | 4,574,414 | 2 | 19 | 431 |
+| The simulator wakes an agent late by | 14,484,999 | 1 | 27 | 1,722 |
+| A step with no new view | 41 | 10,462 | 10,802 | 10,802 |
+
+**What ranks did in a step, in seconds**
+
+|  | No new view | gpu_hang | nic_down | host_crash | gpu_fatal |
+|---|---|---|---|---|---|
+| Computing | 9.243 | 9.834 | 9.781 | 9.698 | 9.773 |
+| Sending gradients | 0.242 | 0.303 | 0.274 | 0.274 | 0.274 |
+| Waiting for its own replica | 0.555 | 0.547 | 0.662 | 0.717 | 0.650 |
+| Waiting for twins' gradients | 0.191 | 3.203 | 3.222 | 3.202 | 3.205 |
+| Forming a group | 0.000 | 0.144 | 0.111 | 0.141 | 0.067 |
+| Waiting for the vote | 0.247 | 0.705 | 0.627 | 0.717 | 0.536 |
+| Other waits | 0.000 | 0.084 | 0.127 | 0.099 | 0.056 |
+
+Here the job waits, and for one thing: the lost share takes a round of its own through 16 drained stages, which is 3.3 s. The limit has it in a pipeline that is still full.
+Hosts report that wait as a stall, so there were nine times the urgent batches, and the typical one waited 2 s. That has not been tried at 131,072 ranks.
