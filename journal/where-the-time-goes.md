@@ -233,7 +233,7 @@ expected it to pass. It was worse, for two causes that no smaller run had shown:
 | Seen | Cause | Change | Its gain by itself |
 |---|---|---|---|
 | The rack was named after 65 s, and a sixth of the deciders' time went to the verifier | The job stood, so probers waited in the vote. For each probe the verifier looked up the holder of each of the vote's 131,072 ranks | It asks whether the host's ranks are members | That bundle replays in 0.19 s, and took 32.7 s |
-| With no storm and no fault, three deciders did nothing else for 70 s, and urgent batches waited up to 185 s | A frozen coordinator was excused, and came back while its peers were still copying each other. Their sources were never cleared, so each ping unpacked an inventory of 16,384 streams. A proposal pings every 25 ms, and so could never end | An inventory that is held is not chased | It took 97% of those deciders' time, and shows in no later profile |
+| With no storm and no fault, three deciders did nothing else for 70 s, and urgent batches waited up to 185 s | A frozen coordinator was excused, and came back while its peers were still copying each other. Their sources were never cleared, so each ping unpacked an inventory of 16,384 streams. A proposal pings every 25 ms, and so could never end | An inventory that is held is not chased | It took 97% of those deciders' time, and 0.04% of the third run's |
 | Bulk batches waited 12 s in the first run | Epochs alternated | Bulk lines are gathered by epoch | 5.4 million batches became 1.6, and the typical wait 0.15 s |
 
 In that run a coordinator that was behind also named two of the rack's hosts again, after the rack's plan. They were dead, so no check objected. It was not traced.
@@ -338,7 +338,7 @@ Each fault has had 0.68 s of lateness taken off its loss.
 | All three (24) | 2.52, 4.48 | 0.90, 3.51 | 0.47, 2.74 | 0.20, 1.00 | 125 |
 | Hang (8) | 11.20, 11.80 | 1.63, 8.30 | 0.86, 4.38 | 0.12, 0.12 | 44 |
 
-The last hang is charged the run's last 13 steps. Five of them took 11.0 to 11.7 s, while machines were being added to the cluster. The other hangs cost a mean of 0.67 s, and at most 3.02 s.
+The last hang is charged the run's last 13 steps. Five of them took 11.0 to 11.7 s, while machines were being added to the cluster. The other hangs cost a mean of 0.68 s, and at most 3.02 s.
 
 **Faults, in seconds**
 
@@ -449,11 +449,11 @@ The last hang is charged the run's last 13 steps. Five of them took 11.0 to 11.7
 The last of all in *sit-out* and *verdict* is a coordinator that was killed or frozen.
 
 **What is over the limit is the time to detect.** Bar the last hang, the three faults that cost over 2 s all came in the last 2.1 s of a step.
- A port is seen to be down after 1 s, a dead host after 1.5 s and a hang after 2.7 s, and a late regroup then repeats the sum.
+A port is seen to be down after 1 s, a dead host after 1.5 s and a hang after 2.7 s, and a late regroup then repeats the sum.
 
 ### With the global batch kept
 
-@D@ The target is 4.5 and 7 s. **It is missed**, by about the simulator's lateness. Each fault has had 0.81 s taken off.
+Every check held, and none of 78 million acknowledged events was lost. The target is 4.5 and 7 s. **It is missed**, by about the simulator's lateness. Each fault has had 0.81 s taken off.
 
 | Mean and worst, s | Named | Lost | Lost in steps with a new view | Limit | Replica-steps dropped |
 |---|---|---|---|---|---|
