@@ -71,3 +71,42 @@ The reader ran a few simulated scenarios and pure tests, and no real processes. 
 The reader first took a late scenario that had left the expected failures for a lost test. It had moved to a file of passing ones.
 
 The developers' own lists of changed checks were nearly complete, and marked most of the looser ones. But two of the worst findings were not visible in any changed assertion: the slow host that is named, and the pair with no verdict. Both showed only when the reader printed each pair's answers. A test that two runs agree should also say what they agree on.
+
+## The last changes
+
+Another second reader, also a model that wrote none of it, read the changes after 98f9cfbe in the same way. It ran single tests, a few of them on real processes. The audit and the promises had not changed.
+
+| Bug | Finding |
+|---|---|
+| A wrong weight is copied from an only twin | **Open** in a joiner's first two steps. The pair is real, but the product sees the difference, copies, and exits 0. Two steps later it refuses the same pair, which is the safer action. It holds for a replica that trains alone, where there is no evidence at all |
+| Operations that are not watched | Holds for `python -S`. **Open** outside the dispatcher, which had no test. In the reader's, a sound rank that spun for its hung neighbour was named beside it, where the manual said that nobody is |
+| The last two holders | Holds. The evidence is compared, one replica saves, no step is lost, and the checker is unchanged |
+| A hang's margin | Holds. The figure is true, and the old scenario keeps its bound of 10 s. The manual now states the limit |
+| A starved agent's replica sits out | Holds. One pair compared only its decisions. A test now compares what agents see, and that is the same |
+
+| Check that was weaker | The reader's finding | What followed |
+|---|---|---|
+| A blind host in steps of 45 s is named by 140 s, and not 114 | Right, since a sound host at half speed leaves the same evidence by then. But hangs in steps of 19 to 27 s also lost their name within the minute, and no test showed that | Steps of 18 s pass. Steps of 24 s passed before, and are an expected failure |
+| core-t1's rank hangs, where it polled | The workload was changed | The old one is a case again, and waits for the verdict that has a lead |
+| A group that failed to form in a later lane now fails at its first link | No case had some links already made | One has |
+| In a test of `status`, a third host moves, where it never did | The workload was changed | The old one is back, and pins `quiet` |
+
+| Check that was kept | Why |
+|---|---|
+| blame-13 sleeps 56 s | No verdict comes before 50 s, so the old set-up could not reach the bug. Its check is the same |
+| core-e7 suspends its hung rank, and counts verdicts | A warm-up has an allowance. The bug was a `recurring_error` in place of the second name, and the new check refuses that |
+| core-g1 allows a provisional verdict | The link really was down, and anything held against the host still fails |
+| verdicts-20 wants a confirmed verdict, and no quarantine | A diagnosis does not measure speed, as the manual says. The bug was the cleared verdict |
+| training-f6 and f13 leave out a witness's step | The manual of 0.3.0 says so. A stream that moved in that step would still fail |
+| A starved agent's seed 3072 may sit out and restart | Only before it has started a rank, and exactly twice |
+| The checker's `dropped` excuses an exit on a host that miscalculates | That replica has stopped, from the time of its exit |
+| `wrong_steps` is observed in the sum | It no longer assumes that a patrol mends. The tests that pin its count are unchanged |
+| A script that differs for a while gets a verdict | It claims only the origin. The quarantine was the bug, and has its own test |
+| The abandoned call runs over the trees | It still fails without `end_threads`. The abort at exit that it first showed was Gloo's, and needs a GPU to try on NCCL |
+| shell-5 wants its host replaced and tested, and not quarantined | A rank's own words support only `origin`, as the manual says. The bug was words that were forgotten, and the verdict must still have them |
+| clients-8 counts only the first hook's posts | The other is an alarm with its own id. A retry that comes too soon still fails |
+| Three scripts print a variable, and one adds `ignore=` | A variable that nothing reads is no longer sealed. The other is a listed break |
+
+The reader also looked for what a paused process could do with files and sockets, and found no such fault. It found another in the frameworks' folders. Their turns counted saves by the step alone, so a replica that joined at a loop's end had an earlier turn than its twin's last checkpoint. Its final `save_model` was then dropped in silence. And no file of a draft was synced before an older checkpoint was removed.
+
+Both of the worst finds were in a clause that no test ran: half of a row's trigger, and a joiner where the tests had only zombies.

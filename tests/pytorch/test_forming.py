@@ -9,11 +9,11 @@ pytestmark = pytest.mark.job
 FAILS_TO_FORM = """
 from firstfault.torch.transport import links
 
-name = {"before its card": "bind", "after it": "_call"}[sys.argv[1]]
+name = "bind" if sys.argv[1] == "before its card" else "_call"
 plain, failures = getattr(links, name), [*range(3)] if job.replica == 1 else []
 
 def failing(*arguments):
-    if failures:
+    if failures and (sys.argv[1] != "after its first link" or arguments[1] == 1):
         note(failure=failures.pop())
         raise RuntimeError("no route to this address")
     return plain(*arguments)
@@ -27,7 +27,7 @@ for step in job.steps(3, manual=True):
 """
 
 
-@pytest.mark.parametrize("where", ["before its card", "after it"])
+@pytest.mark.parametrize("where", ["before its card", "after it", "after its first link"])
 def test_the_twins_form_once_the_cause_has_passed(job, where):
     done = job(FAILS_TO_FORM, where, hosts=3)
     assert done.status == 0, done.output

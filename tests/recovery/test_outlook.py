@@ -156,14 +156,17 @@ def test_a_hung_ranks_agent_that_restarts_ends_no_stall(job):
     assert "training" not in said and said[-1] == "stalled"
 
 
-def test_passes_that_are_long_operations_are_no_stall_once_any_host_is_used_to_them(job):
+@pytest.mark.parametrize(("third", "says"), [("moves", "training"), ("stuck", "quiet")])
+def test_passes_that_are_long_operations_are_no_stall_once_any_host_is_used_to_them(
+    job, third, says
+):
     job.run(5, *STUCK)
-    job.run(0.6, "moves", "moves", "moves")
+    job.run(0.6, "moves", "moves", third)
     job.run(7, "waits", "stuck", "stuck")
-    job.run(0.6, "moves", "moves", "moves")
+    job.run(0.6, "moves", "moves", third)
     for _ in range(3):
-        assert job.run(7, "waits", "stuck", "stuck") == ["training"]
-        job.run(0.1, "moves", "moves", "moves")
+        assert job.run(7, "waits", "stuck", "stuck") in ([says], ["training", says])
+        job.run(0.1, "moves", "moves", third)
 
 
 @pytest.mark.parametrize(

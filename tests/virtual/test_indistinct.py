@@ -164,6 +164,19 @@ def test_a_blind_host_that_hangs_in_long_steps_is_named_in_time():
     assert ("attributed", "h1") in answers(blind_hang_in_long_steps(duration_s=226 + 60))
 
 
+@pytest.mark.parametrize("step_s", [18.0, pytest.param(24.0, marks=known_issue)])
+def test_so_is_one_in_steps_that_are_not_so_long(step_s):
+    hang_s = 5 * step_s + 1
+    scenario = scene(
+        blind("h1", 4 * step_s, 250),
+        fault("gpu_hang", "h1", at_s=hang_s),
+        job={"pp": 1, "elastic": False},
+        timing=REAL | {"step_s": step_s, "pass_s": step_s / 3},
+        duration_s=hang_s + 60,
+    )
+    assert ("attributed", "h1") in answers(scenario)
+
+
 def test_a_blind_host_that_hangs_in_long_steps_gets_a_verdict_once_the_job_has_stopped():
     verdicts = outcome_of(blind_hang_in_long_steps(duration_s=370)).verdicts
     assert verdicts[0].after_s <= 45 + 50  # the others miss it only at the end of their step

@@ -5,6 +5,7 @@ until the time-out. The coordinators then lose the management network to the hos
 goes on. The job trains and saves for 45 s. Then the network returns.
 --lone: one coordinator. --outage: they lose each other too, and find each other 4 s before they find the hosts.
 --spares-heard: only the hosts that train are lost, so no coordinator is deaf.
+--polls: the rank polls for a file, so the verdict has h1 only as a lead.
 --control: the network returns after 8 s.
 """
 
@@ -24,15 +25,19 @@ def scenario(s, control):
         n=1 if "--lone" in sys.argv else 3, dp=2, pp=1, spares=2, timeout=75, job="min_replicas = 2"
     ).up()
     s.need(until(lambda: s.records("Checkpointed"), 60), "no checkpoint")
-    s.order("h1", "hang")
-    s.need(until(lambda: "h1" in s.named(), 70), "no verdict")
+    polls, go = "--polls" in sys.argv, s.root / "go"
+    s.order("h1", "await" if polls else "hang", path=str(go))
+    s.need(until(lambda: s.records("Ruling") if polls else "h1" in s.named(), 70), "no verdict")
     time.sleep(6)
     s.need(not s.plans(), "the plan was not held")
     t = now()
     s.cut("hosts", s.cs, s.hosts if "--spares-heard" in sys.argv else s.all_hosts, "mgmt")
     for c in s.cs if "--outage" in sys.argv else ():
         s.isolate("cs", [c], "mgmt")
-    s.signal(s.ranks("h1"), signal.SIGUSR1)
+    if polls:
+        go.touch()
+    else:
+        s.signal(s.ranks("h1"), signal.SIGUSR1)
     s.need(s.whole(10), "the job did not resume")
     time.sleep(8 if control else 45)
     s.heal("cs")
