@@ -37,7 +37,7 @@ def activity(state: JobState, live: Live | None) -> dict[str, str]:
     """What each host is doing, unless it simply trains or idles. Later sources say more."""
     if live is None:
         return {}
-    doing = dict.fromkeys(live.ready_spares, "standby") | live.phases
+    doing = dict.fromkeys(live.ready_spares, "available") | live.phases
     doing.update(dict.fromkeys(live.stalled, "stalled"))
     doing.update(dict.fromkeys(live.unheard_s, "unheard"))
     doing.update({host: "suspected" for suspect in live.suspects for host in suspect.hosts})

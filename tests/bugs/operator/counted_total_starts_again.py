@@ -2,8 +2,8 @@
 
 Each of four epochs takes ten steps from where it begins, and then halves the rate. The job is stopped in the
 second. Whether it resumes rightly depends on how the line that reads `job.step` is spelled.
-By default it is `first, began = job.step, time.time()`, and with no `job.phases` the job goes back to epoch 0.
---phases: the same under `job.phases`, where the second epoch gets 14 steps.
+By default it is `first, began = job.step, time.time()`, and with no `job.phases` the job went back to epoch 0.
+That form is refused now. --phases: its remedy, where the second epoch got 14 steps.
 --control: the line is `first = job.step`.
 """
 
@@ -37,6 +37,10 @@ def show(site):
 
     (site.dir / "train.py").write_text(SCRIPT)
     site.start("c0", *HOSTS)
+    if "--phases" not in sys.argv:  # refused before its second loop has trained a step
+        site.need("the second epoch", lambda: len(rows()) >= 13 or status(site).get("failure"))
+        if failure := status(site).get("failure"):
+            return len(rows()) > 10 or "job.phases" not in failure, failure
     site.need("the second epoch", lambda: len(rows()) >= 13)
     site.stop_job()
     stopped = len(rows())
