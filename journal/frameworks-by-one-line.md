@@ -88,6 +88,14 @@ Ours was a third of DDP's on three ranks. `Trainer` divides each loss by the tok
 
 Lightning's validation is one device's. DDP's also counts the samples that it repeats to make ranks equal, and we left that out.
 
+## What a tester and a reader found
+
+| Found | Cause |
+|---|---|
+| `ckpt_path="last"` failed in every rank, if firstfault had no checkpoint yet | Lightning's checkpoint from an epoch's end has the next epoch's number and the last one's count of batches. We had only resumed from within an epoch. Each kind is now turned into a place, and Lightning's own resuming is ended at once |
+| The final model could go unsaved, with status 0 | A replica that joined as the loop ended had counted none of the last step's saves, so its draft had an earlier turn than its twins' sweeps. The loop's end now begins a new count, as it does for `job.write` |
+| A power loss could leave the only checkpoint empty | The note that calls a draft whole was synced, and the draft was not |
+
 ## Standbys
 
 The first version let Lightning run the batches of `job.replica`, and threw all those passes away if the share was another. With a standby every share is another. Now each of Lightning's passes takes the share's next batch, if that has the pass's `batch_idx`. A pass with none runs forward only, and its buffers are put back. Skipping it would hide a batch from callbacks that count. Loaders fetch ahead by the places of the latest share.

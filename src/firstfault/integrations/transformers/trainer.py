@@ -169,7 +169,7 @@ class Trainer(transformers.Trainer):  # type: ignore[misc]
         self.accelerator.gradient_accumulation_steps = 1 / args.gradient_accumulation_steps
         total = state.max_steps - self._first_step
         self._epoch, self._stepped_at_s, begun = self._place.epoch, time.time(), (-1, -1)
-        while step := job.begin(total, global_batches=self._batches.in_a_step, seed=args.seed):
+        while step := self._together.begin(total, self._batches.in_a_step, args.seed):
             self._follow_the_lead()
             if self._epoch != self._place.epoch and not self._is_stopping:  # it was away
                 self._begin_epoch()
