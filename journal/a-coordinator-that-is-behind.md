@@ -70,5 +70,9 @@ waits about that long for the rest. It came 15 s later in that run, and the repl
 
 `benchmarks/crowded_cluster.py` ran five coordinators and 16,384 light hosts on four cores of a busy machine. Each deciding
 process got 0.1 core and each front 0.09, less than it takes to decrypt what arrives. They fell 60 s behind, said so, and recorded
-nothing false in four minutes. We stopped it before they had answered the dead rack. So the full size has been judged only on
-a cluster.
+nothing false in four minutes. We stopped it before they had answered the dead rack. With 256 hosts the whole script passes.
+
+So the full size has been judged only on a cluster, with real agents. The first run after these changes was worse than before, for
+two causes that are not the roster's: a chase of a peer's store that began again at each ping, and a verifier that walked every
+rank. With those mended, every check held. The hang after the rack and the two restarts sat out after 2.3 s, and was named after
+11.7. The rack itself sat out after 9.9 s and was named after 20, which misses the 6 s.

@@ -48,7 +48,9 @@ at for each bundle (5%), and spent ones are now dropped.
 
 A restarted coordinator took 45 s to hear 16,384 hosts, and handshakes explained 5. The event loop accepts one connection in each
 turn, and a front takes two turns in each 20 ms round. So 4,000 waiting connections, with no TLS, took 38.8 s. A front now stays
-awake while any wait, and they take 0.7 s. What is left is each handshake's 1 to 2 ms, and an agent's 2 s between tries.
+awake while any wait, and they take 0.7 s. What is left is the handshakes, and an agent's 2 s between tries. The aim of 10 s with
+TLS is not shown. On the cluster, a restarted coordinator's machine had no idle core for 20 to 40 s while its fronts and gateways
+shook hands, so it was probably missed there.
 
 ## Wrong guesses
 
@@ -61,6 +63,9 @@ awake while any wait, and they take 0.7 s. What is left is each handshake's 1 to
   verifying one verdict. This benchmark has one coordinator and no store, and saw neither.
 
 ## What stands in the way
+
+With real agents at 16,384 hosts, on a cluster's slower machines, the process still takes 0.5 to 0.9 core through overlapping
+faults, and reports wait 1 to 8 s for their acks. Far more hosts report there than in this benchmark.
 
 - A repeat costs 2.7 µs, in seven tables that are out of the cache. Two of them keep the same times, for the roster and for probing.
   If fronts kept presence, and told only of hosts that are overdue, repeats would cost nothing.
