@@ -61,3 +61,7 @@ We wanted a wrong shadow to hold up nobody. But "the shadow differs from everyon
 | The whole stall | 0.92 to 1.34 | 0.79 to 1.26 |
 
 The rest, about 0.4 s, is the twin's repeat, since four replicas are too few for a pair. The target of 0.1 s needs a shadow or no confirmation, and each replica writing a slice. Neither slices nor one digest for both uses is built. The buffer is pinned for a GPU, which has not been run on one.
+
+## Trust across a full restart
+
+An outside test found that a spare with a 5% error trained unnoticed if it got its place in a full restart: 30 of 30 steps, with no verdict. A restarted job calibrated as a new one does, where a replica that stands out may do so by design. The job's state now keeps whether twins had matched, so such a replica loses as it would have before the restart. Two replicas have no majority. There, one that misses the checkpoint's confirmed record counts as a new process, which must match its twin or end. A rerun may be of another script, and still begins with no trust.

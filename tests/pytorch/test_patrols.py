@@ -96,3 +96,23 @@ def test_a_control_shows_a_change_before_the_reduction_only_if_it_adds_up(job, l
     """
     done = job(script, line)
     assert (done.status, "changes tracked state before" in done.output) == (is_refused, is_refused)
+
+
+@pytest.mark.parametrize("hosts", [2, 3])
+def test_a_quiet_error_that_enters_with_a_full_restart_is_never_applied(job, hosts):
+    script = """
+        from cues import cue
+        torch.nn.init.zeros_(model.bias)
+        job.track(model, optimizer)
+        for step in job.steps(14):
+            with step:
+                cue("top", step.number)
+                error = 1.05 if job.host == "node0" and job.generation else 1
+                ((model(torch.ones(2) + step.batch / 99).sum()) * error).backward()
+            await_own_end() if step.committed and error != 1 else None
+        note(bias=model.bias.item())
+    """
+    done = job(script, RESTART, hosts=hosts, flags=["--spares=2"])
+    assert done.status == 0 and "unverified" not in done.output
+    assert "node0" in done.told("Verdict")[-1].split()[3]
+    assert [each["bias"] for each in done.notes] == [pytest.approx(-0.14, abs=1e-6)] * hosts

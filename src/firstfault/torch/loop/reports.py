@@ -168,7 +168,7 @@ class Reports:
         view, is_saved = self._runtime.driver.view, self._checkpoints.has_begun(step.number)
         if record := point.numbers.decided(is_saved):
             self._checkpoints.note_next(view, step.number, record)
-        self._check_standby(step)
+        self._note_trust(step)
         reports = dict(zip(decided.members, average.reports, strict=True))
         left_out = [replica for replica, report in reports.items() if report.place.is_left_out]
         if self._runtime.replica not in left_out:
@@ -232,8 +232,9 @@ class Reports:
             return "refused"
         return "asked" if decided.flags & Ask.STOP else None
 
-    def _check_standby(self, step: Step) -> None:
+    def _note_trust(self, step: Step) -> None:
         course, numbers, runtime = self._point.course, self._point.numbers, self._runtime
+        course.is_trusted = numbers.is_trusted
         if numbers.is_verified:
             course.matched_in = course.loop
         elif runtime.job.standby and course.matched_in != course.loop:
