@@ -105,8 +105,9 @@ Another second reader, also a model that wrote none of it, read the changes afte
 | The abandoned call runs over the trees | It still fails without `end_threads`. The abort at exit that it first showed was Gloo's, and needs a GPU to try on NCCL |
 | shell-5 wants its host replaced and tested, and not quarantined | A rank's own words support only `origin`, as the manual says. The bug was words that were forgotten, and the verdict must still have them |
 | clients-8 counts only the first hook's posts | The other is an alarm with its own id. A retry that comes too soon still fails |
+| tools-h5 accepts a refusal of its loops outside `job.phases` | Only before the second has trained a step, and with the remedy, whose own case is unchanged |
 | Three scripts print a variable, and one adds `ignore=` | A variable that nothing reads is no longer sealed. The other is a listed break |
 
-The reader also looked for what a paused process could do with files and sockets, and found no such fault. It found another in the frameworks' folders. Their turns counted saves by the step alone, so a replica that joined at a loop's end had an earlier turn than its twin's last checkpoint. Its final `save_model` was then dropped in silence. And no file of a draft was synced before an older checkpoint was removed.
+The reader also looked for what a paused process could do with files and sockets, and found no such fault. It found another in the frameworks' folders. Their turns counted saves by the step alone, so a replica that joined at a loop's end had an earlier turn than its twin's last checkpoint. Its final `save_model` was then dropped in silence. And no file of a draft was synced before an older checkpoint was removed. Both are mended.
 
 Both of the worst finds were in a clause that no test ran: half of a row's trigger, and a joiner where the tests had only zombies.
