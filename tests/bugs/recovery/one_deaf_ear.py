@@ -2,7 +2,7 @@
 
 Only the management path between c0 and h1 is down. c1 and c2 hear h1 throughout.
 By default h1's replica sits out and h0 is killed: the job rolls back past h1's state.
---hang: h1 hangs. It is taken for absent, and is back in the pool at once with no release.
+--hang: h1 hangs. It is taken for absent, and is back in the pool at once with no diagnosis.
 --control: the path is up.
 """
 
@@ -26,7 +26,10 @@ def scenario(s, control):
         s.need(until(s.plans, 70) and s.whole(60), "no recovery")
         until(lambda: s.records("Return"), 5)
         ready = s.status("c1")["ready_spares"]
-        return s.aside().get("h1") != "quarantined", f"aside {s.aside()}; ready spares {ready}"
+        rules = [f["rule"] for r in s.records("Ruling") for f in r["verdict"]["findings"]]
+        is_tested = any("h1" in each["conclusions"] for each in s.records("Diagnosed"))
+        is_bad = rules != ["hang"] or ("h1" in ready and not is_tested)
+        return is_bad, f"{rules}; aside {s.aside()}; ready spares {ready}"
     go = s.root / "go"
     s.order("h1", "await", path=str(go), when="between")
     s.need(until(lambda: s.records("SitOut"), 30), "no sit-out")
