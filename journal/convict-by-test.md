@@ -103,3 +103,8 @@ otherwise for a while leaves the same evidence. It now gets the one more try tha
 
 The cost is that try. A lasting error fails as a witness, before any gradient of its counts. In virtual time, a NaN and a spike spoiled no step in a second try, and the host
 was then quarantined. A 5% error spoiled 172 more steps there, but simulated ranks have no witness. An error that comes and goes can pass a real witness too, until the screen or a patrol finds it.
+
+That reasoning missed a way in. The outside tester gave the host its second try through a full restart, where nobody is a witness, and a 5% error spoiled all 90
+steps that were left. A loop now stays verified across a restart, which mends that for any bad spare. But a restart with no checkpoint, or a new run, has nothing
+to compare with. So such a host is left out of those, and fills a vacant place afterwards as a joiner. For a sound one that costs one replica's rejoin. Going back
+to the quarantine would have been as safe, and would have kept a sound host out until an operator came.

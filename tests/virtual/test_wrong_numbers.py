@@ -3,6 +3,9 @@
 import pytest
 
 from firstfault.rank.numbers.review import PATROL_STEPS
+from firstfault.records import plan_of
+from firstfault.sim.checker.run import Run
+from firstfault.sim.virtual.run import play
 from tests.virtual.scenes import fault, outcome_of, scene
 
 ONE_HOST_EACH = {"tp": 2, "pp": 1, "dp": 4, "ranks_per_host": 2, "spares": 2}
@@ -35,6 +38,22 @@ def test_a_host_that_passes_its_tests_is_not_set_aside_for_one_verdict():
     (verdict,) = outcome.verdicts
     assert (verdict.closed, verdict.fault_at_s, outcome.final.aside) == ("replaced", None, [])
     assert "h2" not in outcome.final.hosts
+
+
+@pytest.mark.parametrize("raised_at_s", [40.2, 60], ids=["as it joins", "after"])
+def test_it_gets_no_place_in_a_full_restart_and_then_joins_as_a_witness(raised_at_s):
+    scenario = scene(
+        fault("wrong_numbers", "h2", hides=True, for_s=20),
+        fault("gpu_fatal", "h0", at_s=40),
+        fault("common_cause", "all", mode="raise", at_s=raised_at_s),
+        job=ONE_HOST_EACH | {"spares": 1},
+        duration_s=90,
+    )
+    run = Run(scenario, play(scenario).observer.history)
+    plans = [plan for each in run.decisions if (plan := plan_of(each.record))]
+    full = next(plan for plan in plans if plan.scope == "full")
+    assert (full.moves, full.parked) == ({0: ""}, (0,))
+    assert (plans[-1].scope, plans[-1].moves) == ("partial", {0: "h2"})
 
 
 @pytest.mark.parametrize("size", ["nan", "spike", "quiet"])

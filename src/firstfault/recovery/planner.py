@@ -25,7 +25,7 @@ from firstfault.recovery.retries import (
     RestartCap,
     futile,
 )
-from firstfault.recovery.sanctions import Sanctions, has_record
+from firstfault.recovery.sanctions import Sanctions, has_record, outvoted
 from firstfault.recovery.state import JobState
 from firstfault.recovery.writers import reboots
 
@@ -276,7 +276,7 @@ class Planner:
         job = self._job
         replicas = set(range(job.dp))
         needed = job.min_replicas if job.elastic else job.dp
-        barred = self._barred
+        barred = self._barred | outvoted(self._state)
         untestable = () if any(map(has_record, self._findings)) else self._doubted()
         # An agent that is not heard starts no rank, and every other rank would wait for it.
         for unheard, spared in (

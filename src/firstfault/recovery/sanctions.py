@@ -80,6 +80,23 @@ def _may_come_back(state: JobState, number: int, is_a_failure: bool) -> bool:
     return bool(state.replicas.sitting or (rolled_back and state.full_restarts))
 
 
+def outvoted(state: JobState) -> set[str]:
+    """Hosts on probation for wrong numbers. Each may only join a job that trains, as a witness.
+
+    A job that starts on one may have nothing to hold its gradients against.
+    """
+    return {host for host in state.standings.returned_at_ns if _was_an_origin(state, host, "wrong")}
+
+
+def _was_an_origin(state: JobState, host: str, of: Trouble | None, since_ns: int = 0) -> bool:
+    """Beyond doubt. An ambiguous verdict may have been another suspect's, test it as we may."""
+    recent = (x for x in state.standings.of(host, "origin") if x.wall_ns >= since_ns)
+    verdicts = (state.incidents.peek(x.incident - 1).verdict for x in recent if x.incident)
+    findings = (finding for each in verdicts for finding in each.findings)
+    findings = (each for each in findings if of in (None, each.trouble))
+    return any(host in each.hosts and each.outcome != "ambiguous" for each in findings)
+
+
 class Sanctions:
     """Drafts what one record holds against hosts."""
 
@@ -140,14 +157,7 @@ class Sanctions:
         return Aside("absent" if is_absent else "suspect", summary, number, True, counts)
 
     def _was_an_origin(self, host: str, of: Trouble | None = None) -> bool:
-        """Beyond doubt. An ambiguous verdict may have been another suspect's, test it as we may."""
-        recent = (x for x in self._standings.of(host, "origin") if x.wall_ns >= self._oldest_ns)
-        verdicts = (
-            self._state.incidents.peek(x.incident - 1).verdict for x in recent if x.incident
-        )
-        findings = (finding for each in verdicts for finding in each.findings)
-        findings = (each for each in findings if of in (None, each.trouble))
-        return any(host in each.hosts and each.outcome != "ambiguous" for each in findings)
+        return _was_an_origin(self._state, host, of, self._oldest_ns)
 
     def _is_shared(self, host: str, verdict: Verdict) -> bool:
         """Hosts that go away together have a switch or a power feed to blame."""
