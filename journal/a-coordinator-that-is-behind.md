@@ -66,6 +66,17 @@ last heartbeats of hosts that die together up to a pass apart, so they reach the
 the rest were followed as hosts that had left. With 6 s passes, three of four were named again. While it is behind, the plan now
 waits about that long for the rest. It came 15 s later in that run, and the replica had long sat out.
 
+## Far behind
+
+Living in the past has a trap, which we met only at 20 s behind. A coordinator that had yet to read of a host's death still heard
+that host, and closed the verdict on it as resumed. The calm that a closing needs is now counted in what has been read too. The
+fuzzer had not found it, since it drew no such lag and looked for no false closing.
+
+That far behind, a hang is named after 109 s, and two other runs had no plan within 127 s. A cluster's run with deciders 5 to 17 s
+behind took 92 s. That is open. One lead: any pause of over 2.5 heartbeats makes a coordinator doubt all that it hears, and draft
+nothing, until it has read past the pause. If pauses come more often than it is seconds behind, that never ends. Only what was in
+the pipe can be that old, so dating each run at its front would end the doubt sooner.
+
 ## Real coordinators on too few cores
 
 `benchmarks/crowded_cluster.py` ran five coordinators and 16,384 light hosts on four cores of a busy machine. Each deciding

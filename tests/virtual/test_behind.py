@@ -5,7 +5,7 @@ import pytest
 from firstfault.coordinator.decider.core import Decider
 from tests.policy import real_timings
 from tests.virtual.behind import behind, trial
-from tests.virtual.scenes import fault
+from tests.virtual.scenes import fault, outcome_of, scene
 
 JOB = {"tp": 1, "pp": 2, "dp": 4, "spares": 4}
 TIMING = {"resync_s": 15.0}
@@ -58,3 +58,23 @@ def test_a_dead_racks_hosts_share_one_verdict_though_they_were_last_read_seconds
         played = real_timings.play(rack, job=job, timing=TIMING, duration_s=130)
     assert played.answers == [("attributed", "h4", "h5", "h6", "h7")]
     assert played.plans == [("partial", 1)]
+
+
+def far_behind(kind, host):
+    """The verdicts of coordinators that stay about 20 s behind, on a fault at 43 s."""
+    lost = fault(kind, host, at_s=43.0)
+    with behind(6.0, from_s=5.0, uneven_s=15.0):
+        return outcome_of(scene(lost, job=JOB, timing=real_timings.TIMING, duration_s=170)).verdicts
+
+
+def test_one_that_has_yet_to_read_of_a_hosts_death_does_not_say_that_it_has_resumed():
+    verdicts = far_behind("host_crash", "h3")
+    assert [(each.hosts, each.closed == "resumed") for each in verdicts] == [(["h3"], False)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_hang_is_named_within_a_minute_by_coordinators_that_stay_far_behind():
+    verdicts = far_behind("gpu_hang", "h4")
+    if [each.hosts for each in verdicts] != [["h4"]]:
+        pytest.fail(f"it may be late, but never wrong: {verdicts}")
+    assert verdicts[0].after_s <= 60
