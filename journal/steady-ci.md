@@ -26,3 +26,9 @@ A lane also has a network of its own, so its name servers fail at once. A failed
 ## What it does not mend
 
 Lanes share disks, memory and caches. They count cores, and neither quotas nor sibling threads.
+
+## A worker that aborted as it exited
+
+`test_a_world_of_more_processes_than_ranks_is_not_watched` failed once on a busy machine: a worker ended with "terminate called without an active exception".
+It is PyTorch's own race. Two plain processes, with no firstfault, that exit straight after an all-reduce aborted in 0 of 100 tries, and in 20 of 48 once Gloo's threads
+had idle priority and the main thread kept the interpreter's lock. With `destroy_process_group` first, 0 of 48 did. The test's workers now call it.

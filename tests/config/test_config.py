@@ -133,7 +133,7 @@ def test_what_is_written_reads_back():
     assert tomllib.loads(dump_toml(data)) == data
 
 
-@pytest.mark.parametrize(("hosts", "periods_s"), [(8192, (0.5, 2.0)), (16_384, (1.0, 4.0))])
+@pytest.mark.parametrize(("hosts", "periods_s"), [(65_536, (0.5, 2.0)), (131_072, (1.0, 4.0))])
 def test_a_very_large_job_sends_fewer_heartbeats_a_host(hosts, periods_s):
     job = {"dp": hosts, "ranks_per_host": 1, "hosts": f"h[1-{hosts}]"}
     timing = validate({"coordinator": [{"name": "c0"}], "job": job}, Config).job_spec().timing

@@ -167,6 +167,7 @@ def work(local):
     at = published()
     assert not at.pending and not any("pg" in each or "private" in each for each in at.done)
     assert at.allowed_s > 86_400
+    dist.destroy_process_group()  # or Gloo's thread may abort the process as Python ends
 
 if __name__ == "__main__":
     torch.multiprocessing.spawn(work, nprocs=2)
