@@ -89,6 +89,7 @@ Another second reader, also a model that wrote none of it, read the changes afte
 | A blind host in steps of 45 s is named by 140 s, and not 114 | Right, since a sound host at half speed leaves the same evidence by then. But hangs in steps of 19 to 27 s also lost their name within the minute, and no test showed that | Steps of 18 s pass. Steps of 24 s passed before, and are an expected failure |
 | core-t1's rank hangs, where it polled | The workload was changed | The old one is a case again, and waits for the verdict that has a lead |
 | A group that failed to form in a later lane now fails at its first link | No case had some links already made | One has |
+| core-b7 wants no quarantine for a hang | Right, but it passed if the host was neither held nor tested | It must be a suspect, or have been diagnosed |
 | In a test of `status`, a third host moves, where it never did | The workload was changed | The old one is back, and pins `quiet` |
 
 | Check that was kept | Why |
@@ -106,6 +107,8 @@ Another second reader, also a model that wrote none of it, read the changes afte
 | shell-5 wants its host replaced and tested, and not quarantined | A rank's own words support only `origin`, as the manual says. The bug was words that were forgotten, and the verdict must still have them |
 | clients-8 counts only the first hook's posts | The other is an alarm with its own id. A retry that comes too soon still fails |
 | tools-h5 accepts a refusal of its loops outside `job.phases` | Only before the second has trained a step, and with the remedy, whose own case is unchanged |
+| Heartbeats stretch from 65,536 hosts, not 8,192 | A deliberate change, pinned on both sides |
+| A test's workers destroy their group | The abort is [PyTorch's own](steady-ci.md#a-worker-that-aborted-as-it-exited), and comes after every assertion |
 | Three scripts print a variable, and one adds `ignore=` | A variable that nothing reads is no longer sealed. The other is a listed break |
 
 The reader also looked for what a paused process could do with files and sockets, and found no such fault. It found another in the frameworks' folders. Their turns counted saves by the step alone, so a replica that joined at a loop's end had an earlier turn than its twin's last checkpoint. Its final `save_model` was then dropped in silence. And no file of a draft was synced before an older checkpoint was removed. Both are mended.

@@ -28,7 +28,8 @@ def scenario(s, control):
         ready = s.status("c1")["ready_spares"]
         rules = [f["rule"] for r in s.records("Ruling") for f in r["verdict"]["findings"]]
         is_tested = any("h1" in each["conclusions"] for each in s.records("Diagnosed"))
-        is_bad = rules != ["hang"] or ("h1" in ready and not is_tested)
+        is_held = s.aside().get("h1") == "suspect" and "h1" not in ready
+        is_bad = rules != ["hang"] or not (is_held or is_tested)
         return is_bad, f"{rules}; aside {s.aside()}; ready spares {ready}"
     go = s.root / "go"
     s.order("h1", "await", path=str(go), when="between")
