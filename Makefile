@@ -16,7 +16,7 @@ TORCH_VENV := $(VENV)/torch-$(TORCH)
 TORCH_EXTRAS := $(if $(filter 2.11.%,$(TORCH)),torchtitan==0.2.2 "tokenizers<1")
 TORCH_TESTS ?= tests/pytorch tests/run tests/titan
 
-.PHONY: demo install-tests test test-untimed test-processes test-bugs test-torch test-slurm lint
+.PHONY: demo install-tests test test-untimed test-processes test-bugs test-torch test-gpu test-slurm lint
 
 demo: $(VENV)/.installed
 	$(BIN)/firstfault demo
@@ -42,6 +42,9 @@ test-bugs: $(VENV)/.installed-test
 
 test-torch: $(TORCH_VENV)/.installed
 	$(TORCH_VENV)/bin/pytest -q $(LANES) -m "not processes" $(TORCH_TESTS)
+
+test-gpu: $(VENV)/.installed-test
+	$(BIN)/pytest -q -n 4 tests/gpu
 
 # It needs root, and Debian's slurm-wlm.
 test-slurm: $(VENV)/.installed-test

@@ -67,7 +67,7 @@ def test_a_clusters_file(data):
 def test_scenarios(data):
     with suppress(ConfigError):
         scenario = validate(data, Scenario)
-        assert len(scenario.spec().hosts) == scenario.job.places
+        assert len(scenario.spec().hosts) == scenario.job.places + scenario.job.standby_hosts
 
 
 def _bundles():
