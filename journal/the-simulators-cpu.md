@@ -3,7 +3,7 @@
 ## The problem
 
 The main job takes about 8,200 CPU seconds on one machine, whose queueing then hides the product's own times. The aim was to halve
-that, with the same faults, storms, sockets and disks. **It was missed: the changes below take off about 10% of agents' and ranks' CPU, by a slice.**
+that, with the same faults, storms, sockets and disks. **It was missed: the changes below take off about 8% of agents' and ranks' CPU, by a slice.**
 
 ## The slice
 

@@ -503,3 +503,104 @@ Every check held, and none of 78 million acknowledged events was lost. The targe
 
 Here the job waits, and for one thing: the lost share takes a round of its own through 16 drained stages, which is 3.3 s. The limit has it in a pipeline that is still full.
 Hosts report that wait as a stall, so there were nine times the urgent batches, and the typical one waited 2 s. That has not been tried at 131,072 ranks.
+
+## 32 faults at 131,072 ranks
+
+The same four kinds were drawn for `--size huge` with one standby and seed 12, on `10f7e2b8`. Two coordinators were killed once and frozen once. To fit the budget,
+a fault came every two steps, so three storms overlapped, and hosts had 44 machines, at 372 ranks to a core. **It failed:** one hang was named after 92 s, though its replica sat out after 3.8 s.
+**It was judged only in part.** Ranks were starved 415,604 times, and `dropped` goes through all of those for each decision, so `sim merge` had not ended after ten minutes.
+Run singly, `blame`, `stuck`, `fault`, `early`, `page`, `replay`, `ledger`, `scope`, `quorum`, `work`, `state`, `aside`, `moves` and `expect` held, and one store had all 415 million acknowledged events.
+`dropped`, `causality`, `epochs`, `restarts`, `fencing`, `batches`, `tries`, `held`, `triggers` and `traffic` gave no result, and there is no goodput. Each fault has had 2.27 s of lateness taken off.
+
+| Mean and worst, s | Named | Lost | Lost in steps with a new view | Limit | Replica-steps dropped |
+|---|---|---|---|---|---|
+| Dead GPU (8) | 1.39, 1.98 | 3.62, 13.86 | 2.72, 13.15 | 0.14, 0.32 | 28 |
+| Dead host (8) | 13.70, 20.26 | 7.70, 12.71 | 6.78, 11.91 | 0.12, 0.12 | 26 |
+| Dead port (8) | 6.86, 13.62 | 3.24, 5.91 | 2.42, 5.27 | 0.16, 0.43 | 24 |
+| All three (24) | 7.32, 20.26 | 4.85, 13.86 | 3.97, 13.15 | 0.14, 0.43 | 78 |
+| Hang (8) | 24.04, 92.18 | 5.02, 13.28 | 3.53, 9.57 | 0.33, 1.78 | 27 |
+
+**Seconds until half, 90% and all had finished (and the limit)**
+
+| Phase | nic_down (8) | gpu_fatal (8) | host_crash (8) | gpu_hang (8) |
+|---|---|---|---|---|
+| symptom | 3.74, 4.05, 9.87 (0.00) | 1.09, 1.37, 11.37 (0.00) | 9.52, 9.82, 15.42 (0.00) | 3.87, 4.21, 7.52 (0.00) |
+| detection | 2.86, 2.86, 5.08 (0.00) | -0.20, -0.20, 0.73 (0.00) | 8.72, 8.72, 13.43 (0.00) | 3.50, 3.50, 4.77 (1.00) |
+| sit-out | 3.95, 3.97, 5.65 (0.00) | 1.56, 1.64, 10.60 (0.00) | 9.66, 9.81, 14.12 (0.00) | 3.85, 3.98, 5.83 (1.00) |
+| view delivered | 3.83, 4.44, 9.01 (0.00) | 1.18, 1.69, 12.52 (0.00) | 9.59, 10.08, 17.24 (0.00) | 3.96, 4.43, 10.73 (1.00) |
+| regroup | 5.67, 6.69, 13.37 (0.70) | 2.79, 3.32, 11.13 (0.70) | 11.35, 12.74, 17.31 (0.70) | 5.72, 6.30, 15.00 (1.70) |
+| step committed | 8.43, 8.75, 12.90 (4.83) | 7.63, 7.93, 20.80 (4.56) | 14.31, 14.67, 18.80 (5.39) | 9.73, 9.93, 14.04 (4.60) |
+| verdict | 5.92, 6.21, 14.16 (0.00) | 1.56, 1.64, 10.60 (0.00) | 13.65, 14.03, 20.51 (0.00) | 14.25, 14.66, 92.67 (1.00) |
+| plan | 52.98, 53.17, 57.99 (0.00) | 1.56, 1.64, 10.60 (0.00) | 54.78, 54.91, 59.93 (0.00) | 59.39, 59.47, 92.67 (1.00) |
+| storm acknowledged | 65.22, 66.82, 72.83 (60.00) | 63.12, 64.74, 80.87 (60.00) | 70.40, 71.92, 98.58 (60.00) | 65.40, 66.98, 72.97 (60.00) |
+| restart | 52.79, 52.82, 57.64 (0.00) | 0.85, 0.98, 3.86 (0.00) | 54.17, 54.20, 59.71 (0.00) | 59.22, 59.25, 91.62 (1.00) |
+| rejoin | 93.01, 93.07, 103.36 (25.00) | 41.91, 41.96, 53.89 (25.00) | 93.71, 93.89, 100.76 (25.00) | 99.00, 99.07, 130.70 (26.00) |
+
+**Single requests, in ms**
+
+|  | Count | Typical | Slowest 1% | Worst |
+|---|---|---|---|---|
+| An urgent batch is acknowledged | 122,031 | 6,889 | 13,777 | 46,341 |
+| A bulk batch is acknowledged | 8,427,015 | 512 | 2,435 | 46,341 |
+| The simulator wakes a rank late by | 18,453,148 | 1 | 108 | 3,444 |
+| The simulator wakes an agent late by | 40,230,515 | 1 | 431 | 19,484 |
+| A step with no new view | 31 | 11,496 | 14,849 | 14,849 |
+
+**What ranks did in a step, in seconds**
+
+|  | No new view | nic_down | gpu_fatal | host_crash | gpu_hang |
+|---|---|---|---|---|---|
+| Computing | 8.437 | 7.962 | 8.086 | 8.034 | 7.939 |
+| Sending gradients | 0.243 | 0.332 | 0.274 | 0.455 | 0.341 |
+| Waiting for its own replica | 1.345 | 1.979 | 1.989 | 1.821 | 2.016 |
+| Waiting for twins' gradients | 0.842 | 1.623 | 1.521 | 4.428 | 1.480 |
+| Forming a group | 0.000 | 0.310 | 0.264 | 0.715 | 0.297 |
+| Waiting for the vote | 0.849 | 1.005 | 1.057 | 0.989 | 1.222 |
+| Other waits | 0.004 | 0.672 | 0.568 | 1.497 | 0.939 |
+
+**What machines did until 90% had stepped (and at other times)**
+
+| Machines of | Computing | In the kernel, mostly sending | Waiting for the disk | Stolen | Idle |
+|---|---|---|---|---|---|
+| Hosts | 35.0% (28.4%) | 12.0% (10.9%) | 0.1% (0.1%) | 10.0% (10.4%) | 42.9% (50.2%) |
+| Coordinators | 47.0% (45.2%) | 29.3% (27.9%) | 0.2% (0.2%) | 4.5% (4.1%) | 19.1% (22.7%) |
+
+**Cores that each machine's processes used**
+
+| Role | In faults | At other times | Most | Queued for a core, in faults | CPU s |
+|---|---|---|---|---|---|
+| agents | 2.14 | 1.74 | 4.91 | 1.09 | 83,035 |
+| decider | 0.84 | 0.80 | 1.03 | 0.15 | 4,087 |
+| each of 4 fronts | 0.36 | 0.35 | 0.82 | 0.20 | 1,754 |
+| each of 4 gateways | 0.19 | 0.16 | 0.94 | 0.27 | 842 |
+| API | 0.73 | 0.73 | 1.01 | 0.03 | 3,653 |
+| harness | 0.04 | 0.03 | 0.82 | 0.03 | 1,617 |
+| ranks | 1.07 | 0.89 | 4.36 | 0.61 | 42,215 |
+
+**The last tenth of the hosts**
+
+| Phase | On the slowest tenth of the machines | Their machines' slowness | Their machines were busy (all were) | Of the loud hosts, among them |
+|---|---|---|---|---|
+| symptom | 25% | 1.08 | 74% (63%) | 11% |
+| view delivered | 32% | 1.10 | 76% (57%) | 17% |
+| regroup | 25% | 1.07 | 65% (56%) | 8% |
+| step committed | 23% | 1.07 | 66% (55%) | 10% |
+| storm acknowledged | 15% | 1.04 | 56% (53%) | 7% |
+| restart | 45% | 1.12 | 84% (63%) | 0% |
+| rejoin | 39% | 1.11 | 80% (64%) | 0% |
+
+A dead GPU's *detection* is below zero, so that row is out by some tenths of a second in this run. We did not find whether the proposer's stamp or the machine's offset is to blame.
+
+Here the machines had no CPU to spare at a step's end: a calm step took 11.5 s, and one in a hundred of the agents' timers was 0.4 s late. So the losses are an upper
+bound for the product. But the deciders were 5 to 17 s behind for most of the time that we looked, and a dead host's typical detection of 8.7 s is theirs.
+
+## What stands in the way
+
+| Aim | Measured | What stands in the way |
+|---|---|---|
+| A loss within twice the limit at 24,576 ranks | 0.47 s in steps with a new view, against 0.20 s | Detection, which takes 1 s for a port and 1.5 s for a host. Below that, these machines cannot measure: calm steps differ by 0.3 s |
+| The same with a global batch | 4.5 s against 0.41 s | The lost share waits for the pipeline to drain |
+| The same at 131,072 ranks | 3.97 s against 0.14 s | One deciding process. Its profile is now flat: 25% for heartbeats and decoding, 19% for the search for stopped replicas, 18% for the rules, and 9% for the store's threads. A late step makes thousands of hosts report, which makes it later still. The work has to be divided among processes, by replica |
+| 99% goodput | 91% and 82% at 24,576 ranks, at 23 times the rate of faults, and 82% in the largest job's third run | With no fault, those 24,576 ranks would have 94.7%. Of that loss, 3.0 points are the checks that a simulated rank was then charged, and 2.2 the simulator's lateness. By arithmetic, five such faults an hour add 0.15 points |
+
+The whole mix of faults was not run, nor a global batch at the larger size. A million ranks would be stopped by that same process, well before their heartbeats' own cost. The runs took 553 core-hours.
