@@ -136,6 +136,8 @@ guesses. An entry describes the code as it was when the entry was written, so it
 
 - [Checks that changed for 0.4.0, and who read them](checks-that-changed-for-0.4.0.md)
 - [An outside test of 0.4.0](an-outside-test-of-0.4.0.md)
+- [An outside test of standbys and trees](an-outside-test-of-standbys-and-trees.md)
+- [Every bug's script, run once](every-script-run-once.md)
 - [Virtual time, the oracle and the fuzzer](virtual-time.md)
 - [The real-process harness](real-process-harness.md)
 - [A simulated world as awkward as real jobs](an-awkward-world.md)

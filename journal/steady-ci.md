@@ -31,4 +31,5 @@ Lanes share disks, memory and caches. They count cores, and neither quotas nor s
 
 `test_a_world_of_more_processes_than_ranks_is_not_watched` failed once on a busy machine: a worker ended with "terminate called without an active exception".
 It is PyTorch's own race. Two plain processes, with no firstfault, that exit straight after an all-reduce aborted in 0 of 100 tries, and in 20 of 48 once Gloo's threads
-had idle priority and the main thread kept the interpreter's lock. With `destroy_process_group` first, 0 of 48 did. The test's workers now call it.
+had idle priority and the main thread kept the interpreter's lock. With `destroy_process_group` first, 0 of 48 did. The test's workers now call it. The same abort ended one plain torchrun run of
+`Trainer`, which an adapter's test compares with. DDP keeps its group alive, so those runs now exit without tearing Python down.

@@ -1,6 +1,6 @@
 """While one replica is parked, rank 0 hangs on h0, trains 60 steps on another host, and hangs there.
 
-The second hang is put down to the job's code: that host is not named, and h0 leaves quarantine.
+The second hang is put down to the job's code: that host is not named, and h0 is cleared with no test.
 --control: the same two hangs in a job with no parked replica.
 """
 
@@ -33,8 +33,9 @@ def scenario(s, control):
             "rank 0 did not move",
         )
     aside = s.aside()
+    is_tested = any("h0" in each["conclusions"] for each in s.records("Diagnosed"))
     return (
-        verdict["hosts"] != hung[1:] or "h0" not in aside,
+        verdict["hosts"] != hung[1:] or s.records("Release") or not ("h0" in aside or is_tested),
         f"{hung} hung, 60 steps apart; the second verdict names {verdict['hosts']} ({verdict['summary'][:110]}); set aside: {aside}",
     )
 
