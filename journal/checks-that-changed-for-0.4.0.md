@@ -113,4 +113,7 @@ Another second reader, also a model that wrote none of it, read the changes afte
 
 The reader also looked for what a paused process could do with files and sockets, and found no such fault. It found another in the frameworks' folders. Their turns counted saves by the step alone, so a replica that joined at a loop's end had an earlier turn than its twin's last checkpoint. Its final `save_model` was then dropped in silence. And no file of a draft was synced before an older checkpoint was removed. Both are mended.
 
+A third reader judged the three changes that came after that. The count of a damaged scenario's hosts and the adapters' references were as strict. The script
+site-9 no longer saw a host that was cleared after its diagnosis, and took any diagnosis for a pass. It now has the check that the reader wrote.
+
 Both of the worst finds were in a clause that no test ran: half of a row's trigger, and a joiner where the tests had only zombies.

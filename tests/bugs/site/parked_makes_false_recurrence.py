@@ -33,9 +33,20 @@ def scenario(s, control):
             "rank 0 did not move",
         )
     aside = s.aside()
-    is_tested = any("h0" in each["conclusions"] for each in s.records("Diagnosed"))
+    is_cleared = s.records("Release") or any(
+        (finding.get("failure") or {}).get("earlier")
+        for each in s.records("Ruling")
+        for finding in each["verdict"]["findings"]
+    )
+    has_passed = "h0" not in aside and until(
+        lambda: any(
+            each["conclusions"].get("h0", {}).get("outcome") == "passed"
+            for each in s.records("Diagnosed")
+        ),
+        5,  # the script's copy of the ledger can lag behind the status
+    )
     return (
-        verdict["hosts"] != hung[1:] or s.records("Release") or not ("h0" in aside or is_tested),
+        verdict["hosts"] != hung[1:] or is_cleared or not ("h0" in aside or has_passed),
         f"{hung} hung, 60 steps apart; the second verdict names {verdict['hosts']} ({verdict['summary'][:110]}); set aside: {aside}",
     )
 
