@@ -116,4 +116,8 @@ The reader also looked for what a paused process could do with files and sockets
 A third reader judged the three changes that came after that. The count of a damaged scenario's hosts and the adapters' references were as strict. The script
 site-9 no longer saw a host that was cleared after its diagnosis, and took any diagnosis for a pass. It now has the check that the reader wrote.
 
+A fourth judged three changes that came with the runs on many machines. Merging each receipt once changes no result. Packed ranks now publish up to 0.5% of a step late,
+which counts against the product's deadlines, but saves CPU, so packed timings from before and after differ partly by the harness. The quicker verifier had come to accept
+a wait in a channel that also lists ranks outside the job. It refuses that again, with a test.
+
 Both of the worst finds were in a clause that no test ran: half of a row's trigger, and a joiner where the tests had only zombies.

@@ -11,6 +11,7 @@ from firstfault.attribution import bundle as bundles
 from firstfault.attribution import stalls, verifier
 from firstfault.attribution.rules import conclude, examine
 from firstfault.attribution.verdict import Witness, faulty_hosts, to_json
+from firstfault.attribution.verifier.evidence import Evidence, Rejected
 from firstfault.cli.main import main
 from firstfault.evidence.positions import Position
 from tests.attribution.scene import LONG, PING, SHORT, Scene, dp, recv
@@ -214,3 +215,11 @@ def test_a_fatal_record_is_a_fault_under_older_rules_too():
     findings = tuple(replace(each, claim=None) for each in verdict.findings)
     stored = replace(verdict, findings=findings, claim=None, rules_version=6)
     assert faulty_hosts(stored) == ("h2",) and b'"claim"' not in to_json(stored)
+
+
+@pytest.mark.parametrize("channel", ["pp@999>2", "ep@1,999,2", "dp@-8:16:1"])
+def test_a_wait_that_lists_ranks_outside_the_job_vouches_for_nobody(channel):
+    evidence = Evidence(hang().bundle())
+    assert evidence.includes("pp@3>2", "h2") and not evidence.includes("pp@3>2", "h1")
+    with pytest.raises(Rejected, match="is not of the job's ranks"):
+        evidence.includes(channel, "h2")

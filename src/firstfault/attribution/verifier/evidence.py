@@ -61,12 +61,10 @@ class Evidence:
 
     def includes(self, channel: str, host: str) -> bool:
         """It does not go through the members, since a vote's are the whole job."""
+        require(channels.is_within(channel, self.job.ranks), f"{channel} is not of the job's ranks")
         place, members = self._places.get(host), channels.members(channel)
         ranks = () if place is None else Topology(self.job).ranks_at(place)
-        if any(rank in members for rank in ranks):
-            return True
-        require(channels.is_within(channel, self.job.ranks), f"{channel} is not of the job's ranks")
-        return False
+        return any(rank in members for rank in ranks)
 
     @cached_property
     def _places(self) -> dict[str, int]:
