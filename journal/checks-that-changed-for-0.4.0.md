@@ -118,6 +118,7 @@ site-9 no longer saw a host that was cleared after its diagnosis, and took any d
 
 A fourth judged three changes that came with the runs on many machines. Merging each receipt once changes no result. Packed ranks now publish up to 0.5% of a step late,
 which counts against the product's deadlines, but saves CPU, so packed timings from before and after differ partly by the harness. The quicker verifier had come to accept
-a wait in a channel that also lists ranks outside the job. It refuses that again, with a test.
+a wait in a channel that also lists ranks outside the job. It refuses that again, with a test. A fifth found that the verifier had followed two new rules
+further than they go: far ends for any ambiguous stall, and a rank's precedent with no majority. Both are narrowed. Their older forms, for one report and for a host's own precedent, are as released.
 
 Both of the worst finds were in a clause that no test ran: half of a row's trigger, and a joiner where the tests had only zombies.

@@ -26,9 +26,7 @@ def check_stall(finding: Finding, proof: Proof, evidence: Evidence) -> None:
     reports = {evidence.event(name).host: evidence.report(name) for name in proof.events}
     suspects = set(reports)
     if finding.outcome == "ambiguous" and suspects < set(finding.hosts):  # or the far ends
-        stuck = filter(None, map(evidence.position, finding.ranks))
-        members = (channels.members(op.channel) for at in stuck for op in at.pending[:1])
-        suspects.update(evidence.host(rank) for each in members for rank in each)
+        suspects |= _far_ends(finding, suspects, evidence)
     require(reports and suspects == set(finding.hosts), "a host has no report")
     for report in reports.values():
         named = [position for position in report.positions if position.rank in finding.ranks]
@@ -208,13 +206,31 @@ def check_disagreement(finding: Finding, proof: Proof, evidence: Evidence) -> No
             require(_is_outvoted(position, evidence), "the other side may be the faulty one")
 
 
+def _far_ends(finding: Finding, reported: set[str], evidence: Evidence) -> set[str]:
+    """The hosts of the operations that its ranks are in.
+
+    Several hosts must be in one operation, of which no counter would show a dropped flow.
+    """
+    stuck = filter(None, map(evidence.position, finding.ranks))
+    ops = {(op.channel, op.seq) for at in stuck for op in at.pending[:1]}
+    ends = {evidence.host(rank) for channel, _ in ops for rank in channels.members(channel)}
+    if len(reported) > 1:
+        require(len(ops) == 1, "a host has no report")
+        shots = (evidence.latest[host].snapshot for host in ends if host in evidence.latest)
+        require(any(s and s.has_unseen_flows for s in shots), "a counter would show a drop")
+        are_twins = Topology(evidence.job).spans_replicas(min(ops)[0])
+        require(not are_twins, "its far ends are an elastic job's twins")
+    return ends
+
+
 def _is_outvoted(odd: Position, evidence: Evidence) -> bool:
     """By more than two faults could explain, by members that have done this before, or at home."""
     own, host = odd.pending[0], evidence.host(odd.rank)
     members = filter(None, map(evidence.position, channels.members(own.channel)))
     others = [each for each in members if is_in(each, own) and each.pending[0].name != own.name]
     is_usual = own.seq > 1 if evidence.bundle.final else any(each.familiar for each in others)
-    is_usual = is_usual or has_disagreed(evidence.bundle, host, odd.rank)
+    followed = odd.rank if len(others) > 1 else None  # to another host, only against a majority
+    is_usual = is_usual or has_disagreed(evidence.bundle, host, followed)
     return len(others) > 2 or is_usual or all(evidence.host(each.rank) == host for each in others)
 
 
