@@ -46,6 +46,13 @@ def test_so_has_one_in_a_collective_of_three_hosts(probes_pass, monkeypatch):
     assert {"ambiguous", "h0", "h1"} <= {*answers(scenario)[0]}
 
 
+def test_so_have_two_that_are_stuck_in_one_collective(probes_pass, monkeypatch):
+    monkeypatch.setattr(Traffic, "look", lambda *_: None)
+    job = {"tp": 4, "pp": 1, "dp": 1, "ranks_per_host": 1}
+    paths = (fault("path_blackhole", "h0", host, id=host, one_way=True) for host in ("h1", "h2"))
+    assert {"ambiguous", "h0", "h1", "h2"} <= {*answers(scene(*paths, job=job))[0]}
+
+
 @pytest.mark.parametrize(
     ("job", "answer"),
     [
