@@ -33,3 +33,9 @@ Lanes share disks, memory and caches. They count cores, and neither quotas nor s
 It is PyTorch's own race. Two plain processes, with no firstfault, that exit straight after an all-reduce aborted in 0 of 100 tries, and in 20 of 48 once Gloo's threads
 had idle priority and the main thread kept the interpreter's lock. With `destroy_process_group` first, 0 of 48 did. The test's workers now call it. The same abort ended one plain torchrun run of
 `Trainer`, which an adapter's test compares with. DDP keeps its group alive, so those runs now exit without tearing Python down.
+
+## A warning from a new FastAPI
+
+FastAPI 0.173 came out between two runs of the suite, and warns of `docs_url=None`. `bench ingest` takes any line in a coordinator's log that it does not know for a
+complaint, so its test failed in a fresh clone and passed everywhere else. The new `docs=` argument does not exist in older releases. With `openapi_url=None`, neither
+0.172 nor 0.173 serves those pages or warns, so the API now has its own route for the schema.

@@ -232,6 +232,11 @@ def test_openapi_describes_every_type_that_it_names(http):
     )
 
 
+@pytest.mark.parametrize("path", ["/docs", "/redoc"])
+def test_no_page_that_loads_scripts_from_elsewhere_is_served(http, path):
+    assert http.get(path).status_code == 404
+
+
 def test_alerts_and_the_dashboard_use_metrics_that_exist(http):
     families = text_string_to_metric_families(http.get("/metrics").text)
     samples = [sample for family in families for sample in family.samples]

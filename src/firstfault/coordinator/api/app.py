@@ -43,8 +43,10 @@ _STATUS_CODES: dict[type[Exception], int] = {
 
 
 def create_app(service: Service, tokens: dict[str, str] | None) -> FastAPI:
-    # FastAPI's own documentation pages load scripts from the internet, so they are off.
-    app = FastAPI(title="firstfault", version=version("firstfault"), docs_url=None, redoc_url=None)
+    # FastAPI's own documentation pages load scripts from the internet, so they are off. Every
+    # supported release leaves them out, with no warning, if it is not to serve the schema itself.
+    app = FastAPI(title="firstfault", version=version("firstfault"), openapi_url=None)
+    app.add_api_route("/openapi.json", _schema, include_in_schema=False)
     schemas = Schemas()
     app.include_router(_confirmed_reads(service, schemas))
     for add_routes in (_event_routes, _write_routes, _machine_routes):
@@ -56,6 +58,10 @@ def create_app(service: Service, tokens: dict[str, str] | None) -> FastAPI:
     app.mount("/page", StaticFiles(directory=PAGE))
     app.add_middleware(Guard, tokens=tokens)
     return app
+
+
+async def _schema(request: Request) -> Response:
+    return JSONResponse(request.app.openapi())
 
 
 async def _problem(request: Request, error: Exception) -> Response:
