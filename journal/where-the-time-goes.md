@@ -604,3 +604,21 @@ bound for the product. But the deciders were 5 to 17 s behind for most of the ti
 | 99% goodput | 91% and 82% at 24,576 ranks, at 23 times the rate of faults, and 82% in the largest job's third run | With no fault, those 24,576 ranks would have 94.7%. Of that loss, 3.0 points are the checks that a simulated rank was then charged, and 2.2 the simulator's lateness. By arithmetic, five such faults an hour add 0.15 points |
 
 The whole mix of faults was not run, nor a global batch at the larger size. A million ranks would be stopped by that same process, well before their heartbeats' own cost. The runs took 553 core-hours.
+
+## On one machine, before and after
+
+`scenarios/tessellate.toml` ran in turns on one 32-core machine. Every run passed, with three plans, no innocent host and no event lost. Times are in seconds.
+
+| Code | Dead GPU named | Dead host | Hang | Lost in all | CPU |
+|---|---|---|---|---|---|
+| `98f9cfbe` | 0.17 | 7.8 | 28.7 | 32.5 | 10,030 |
+| `01067d1b` | 0.43 | 4.5 | 10.9 | 17.8 | 7,626 |
+| `98f9cfbe` | 0.14 | 6.8 | 13.5 | 16.9 | 8,258 |
+| `01067d1b` | 0.11 | 3.7 | 12.3 | 18.7 | 7,582 |
+| `98f9cfbe` | 0.14 | 6.1 | 15.7 | 19.6 | 8,976 |
+| `01067d1b` | 0.13 | 4.2 | 12.8 | 17.4 | 8,065 |
+
+The dead host is named sooner in every pair. The median CPU is 15% lower, partly by the harness's own changes. Lost time has not changed by more than the older code's range.
+
+`scenarios/tessellate-standby.toml` ran once on such a machine, with a few tests beside it, and passed. Every step trained all 6,144 microbatches. It named the three faults
+after 0.13, 6.5 and 13.4 s, and lost 46 s in all, with a calm step of 10.7 s.
