@@ -55,6 +55,7 @@ class View(Struct, frozen=True, kw_only=True, omit_defaults=True):
     false_starts: int = 0  # this job's restarts that were begun again on another port
     halted: tuple[str, ...] = ()  # holders that end their ranks, to be tested before a held plan
     command: str = ""  # the digest of the ranks' command line, if `start` was given one
+    leaving: tuple[int, ...] = ()  # replicas that are to give up their seats; none in a `regroup`
 
     def accepts(self, job: Job, code: str, command: str) -> bool:
         """Whether a host with these digests would run what the job is to run."""

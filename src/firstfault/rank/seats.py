@@ -8,6 +8,8 @@ Of `dp + k` replicas, at most `dp` are *seated*. The job's state lists them, in 
 3. A shadow whose principal is lost within the step *covers* for it, and then does count. Under a
    global batch, any other drops its gradient if it is dealt a part of the lost share.
 4. Seats change only at a decided step. Whoever has one keeps it, so a joiner returns as a shadow.
+5. A replica that is *leaving*, for a planned move, has a seat only if no other can take it. Seats
+   matter meanwhile, so the step in which its processes are ended loses nothing.
 """
 
 from bisect import bisect_left
@@ -27,13 +29,17 @@ def first(job: Job) -> Seated:
 
 
 def after(
-    job: Job, seated: Seated, members: Collection[int], unproven: Collection[int] = ()
+    job: Job,
+    seated: Seated,
+    members: Collection[int],
+    unproven: Collection[int] = (),
+    leaving: Collection[int] = (),
 ) -> Seated:
     """Once `members` have decided a step. The `unproven`, such as joiners, are seated last."""
-    kept = set(seated).intersection(members)
+    kept = set(seated).intersection(members).difference(leaving)
     if len(kept) == job.seats:
         return seated
-    waiting = sorted(set(members) - kept, key=lambda each: (each in unproven, each))
+    waiting = sorted(set(members) - kept, key=lambda r: (r in leaving, r in unproven, r))
     return tuple(sorted([*kept, *waiting[: job.seats - len(kept)]]))
 
 

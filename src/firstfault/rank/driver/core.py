@@ -64,7 +64,7 @@ def opening(view: View) -> View:
     if view.number == view.regroup:
         return view
     healing = tuple(sorted({*view.healing, *view.admitted}))
-    return replace(view, number=view.regroup, healing=healing, admitted=())
+    return replace(view, number=view.regroup, healing=healing, admitted=(), leaving=())
 
 
 class Driver:

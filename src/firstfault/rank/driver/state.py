@@ -14,6 +14,7 @@ class Sum(NamedTuple):
     members: tuple[int, ...]  # the replicas whose gradients are in it
     joined: tuple[int, ...]  # those of them that copied the state for this step
     flags: int = 0  # this rank's own
+    leaving: tuple[int, ...] = ()  # as that view has it
 
 
 class State:

@@ -109,11 +109,17 @@ class Batches:
         return self._replica in pairs or self._replica in pairs.values()
 
     def decided(
-        self, members: tuple[int, ...], joined: tuple[int, ...], witnesses: Container[int] = ()
+        self,
+        members: tuple[int, ...],
+        joined: tuple[int, ...],
+        witnesses: Container[int] = (),
+        leaving: tuple[int, ...] = (),
     ) -> Share | None:
         """Returns whose batches the step has trained, where its members do not say."""
         job, seated = self._job, self.course.seated
-        self.course = Course(members, seated and _seated_after(job, seated, members, joined))
+        matter = leaving or seats.matter(job, self.total)
+        after = _seated_after(job, seated, members, joined, leaving) if matter else ()
+        self.course = Course(members, after)
         if self.total or not (seated or witnesses):
             return None
         if not seated:

@@ -107,7 +107,7 @@ class Trainer:
     def _decided(self, answer: effects.Decided, members: tuple[int, ...]) -> Share | None:
         process = self._process
         process.has_stepped, witnesses = True, process.checks.witnesses if process.checks else ()
-        batches = process.batches.decided(members, answer.joined, witnesses)
+        batches = process.batches.decided(members, answer.joined, witnesses, answer.leaving)
         self._driver.seat(process.batches.course.seated)
         if process.checks:
             process.checks.decided()

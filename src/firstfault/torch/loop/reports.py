@@ -195,6 +195,7 @@ class Reports:
             left_out,
             dealer.total if dealer else 0,
             self._runtime.job,
+            decided.leaving,
         )
         if dealer:
             used = {replica: dealer.batches_of(replica) for replica in used}
