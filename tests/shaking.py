@@ -49,10 +49,10 @@ def shaking(request, tmp_path_factory):
 
 def steal_cores():
     """As a hypervisor does. Signals would wake the processes that a test has paused."""
-    parent, cores = os.getppid(), sorted(os.sched_getaffinity(0))
+    parent = os.getppid()
     while os.getppid() == parent:
         time.sleep(random.expovariate(1 / MEAN_GAP_S))
-        os.sched_setaffinity(0, [random.choice(cores)])
+        os.sched_setaffinity(0, [random.choice(sorted(os.sched_getaffinity(parent)))])
         until = time.monotonic() + random.uniform(*STOP_S)
         while time.monotonic() < until:
             pass
