@@ -27,7 +27,7 @@ from firstfault.cli.connect import (
     with_client,
 )
 from firstfault.coordinator.api.errors import Rejected, Unreachable
-from firstfault.report import words
+from firstfault.report import planned, words
 from firstfault.report.models import Done, Status
 
 if TYPE_CHECKING:
@@ -35,6 +35,7 @@ if TYPE_CHECKING:
 
 POLL_S = 0.25
 REMIND_EVERY_S = 10.0
+COMEBACK_S = 15.0  # for some coordinator to answer again
 
 _hosts_argument = click.argument("hostlists", nargs=-1, required=True)
 _yes_option = click.option("--yes", "-y", is_flag=True, help="Do not ask first.")
@@ -53,8 +54,10 @@ def actor() -> str:
     return f"{user}@{socket.gethostname()}"[:200]
 
 
-def _confirm(harm: str, yes: bool) -> None:
+def _confirm(harm: str, yes: bool, always_says: bool = False) -> None:
     if yes:
+        if always_says:
+            click.echo(render.inert(harm), err=True)
         return
     if not interactive():
         raise click.UsageError(f"{render.inert(harm)} Pass --yes to go ahead.")
@@ -71,14 +74,23 @@ def _act(client: Client, as_json: bool, verb: str, **fields: Any) -> Done:
 
 
 def _follow(client: Client, done: Done, wait_s: float, finished: Callable[[Status], bool]) -> None:
-    began, said, said_at = time.monotonic(), "", 0.0
+    """The work is in the ledger, so it outlasts a restart of the coordinators, and so does this."""
+    began, said, said_at, heard_s = time.monotonic(), "", 0.0, 0.0
     while wait_s:
-        found, elapsed_s = client.status(), time.monotonic() - began
+        elapsed_s = time.monotonic() - began
+        try:
+            found = client.status()
+            is_done, heard_s = found.slot > done.entry.slot and finished(found), elapsed_s
+        except Unreachable:
+            if elapsed_s >= min(wait_s, heard_s + COMEBACK_S):
+                raise
+            time.sleep(POLL_S)
+            continue
         if found.slot > done.entry.slot:
             if found.headline != said or elapsed_s - said_at >= REMIND_EVERY_S:
                 said, said_at = found.headline, elapsed_s
                 click.echo(f"[{elapsed_s:5.1f} s] {render.inert(said)}", err=True)
-            if finished(found):
+            if is_done:
                 return
             if found.condition == "ended":
                 raise Failure("the job ended before this was done", EXIT_ATTENTION)
@@ -188,12 +200,13 @@ def evict(
     if not replicas and found.quorum and not found.quorum.has_quorum:
         raise Unreachable(f"no majority confirms that {listed} holds no place")
     if replicas:
-        _confirm(
+        harm = (
             f"Evicting {listed} restarts {words.replicas(replicas)} of {found.replicas} and any "
-            f"tied to them, with {words.count(len(found.ready_spares), 'spare')} ready. If too "
-            f"few replicas remain, the whole job restarts {_from_checkpoint(found)}.",
-            yes,
+            f"tied to them, with {words.count(len(found.ready_spares), 'spare')} ready. "
+            f"{planned.cost_of_evicting(found, len(replicas))} If too few replicas remain, the "
+            f"whole job restarts {_from_checkpoint(found)}."
         )
+        _confirm(harm, yes, always_says=True)
     done = _act(client, as_json, "evict", hosts=(listed,), reason=reason)
 
     def have_left(found: Status) -> bool:
@@ -201,8 +214,9 @@ def evict(
         held = {replica for row in client.hosts(listed) for replica in row.replicas}
         return held.issubset(found.parked) or found.condition == "ended"
 
-    if done.plan or (replicas and not have_left(client.status())):
-        _follow(client, done, wait_s, lambda found: _trains(found) and have_left(found))
+    is_waiting = found.standby or not have_left(client.status())
+    if done.plan or (replicas and is_waiting):
+        _follow(client, done, wait_s, lambda found: have_left(found) and _trains(client.status()))
 
 
 @click.command()

@@ -20,7 +20,7 @@ healing, unstarted, retries     ranks that fail to heal or to start; when anothe
 closings, sanctions             how a verdict closes, and what that means for its hosts
 fatal_records                   those that get no verdict
 returns, witnesses              how a host that was replaced comes back to the pool
-evictions                       those that wait, so as to roll nothing back
+evictions, moves                those that wait, so as to roll nothing back, or to lose no batch
 sit_out                         going on without a replica, and taking it back
 laggards                        hosts that stay slow, or keep dropping out
 wrong_numbers                   replicas that have lost comparisons with their twins

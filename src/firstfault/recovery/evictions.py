@@ -23,11 +23,15 @@ BLIND_S = 5.0  # and a step, after a gap in hearing a host: only a step may show
 _MUST_LEAVE: tuple[Kind, ...] = ("eviction", "diagnosis", "doubt")
 
 
+def has_stalled(state: JobState, roster: Roster, now_s: float) -> bool:
+    has_stopped = now_s - roster.motion.moving_at_s > roster.timing.stall_limit_s
+    return has_stopped and not _may_move_unseen(state, roster, now_s)
+
+
 def is_worth_a_wait(
     state: JobState, roster: Roster, plan: Plan | Hold | None, hosts: list[str], now_s: float
 ) -> bool:
-    has_stopped = now_s - roster.motion.moving_at_s > roster.timing.stall_limit_s
-    if has_stopped and not _may_move_unseen(state, roster, now_s):
+    if has_stalled(state, roster, now_s):
         return False  # nobody can rejoin a job that does not move
     if not isinstance(plan, Plan) or plan.scope != "full" or not state.has_trained:
         return False
@@ -58,6 +62,11 @@ def _may_move_unseen(state: JobState, roster: Roster, now_s: float) -> bool:
 def waiting_hosts(state: JobState) -> list[str]:
     has = state.standings.has
     return [h for h in state.aside if state.runs_ranks(h) and any(has(h, k) for k in _MUST_LEAVE)]
+
+
+def are_sound(state: JobState, hosts: list[str]) -> bool:
+    """Whether only an operator wants them out, so that they may take their time."""
+    return not any(state.standings.has(h, k) for h in hosts for k in _MUST_LEAVE if k != "eviction")
 
 
 class WaitingEvictions:

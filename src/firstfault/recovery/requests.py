@@ -17,6 +17,7 @@ from firstfault.recovery.evictions import (
     waiting_hosts,
     would_go_unheard,
 )
+from firstfault.recovery.moves import go_in_turn
 from firstfault.recovery.planner import Planner
 from firstfault.recovery.retries import Hold
 from firstfault.recovery.state import JobState
@@ -89,6 +90,8 @@ def resolve(
             holders = [host for host in request.hosts if host in state.places]
             waits = may_need_a_save(state, plan) or would_go_unheard(roster, plan, now_s)
             waits &= not state.paused
+            if go_in_turn(state) and _can_wait(plan, holders, planner):
+                waits = True
             if waits or not holders or is_worth_a_wait(state, roster, plan, holders, now_s):
                 plan = None
             return records.Evict(request.hosts, reason, _unless_held(plan))
@@ -96,6 +99,16 @@ def resolve(
             plan = _acting(state, planner, True).for_operator(request.reason)
             return records.Replan(_unless_held(plan))
     return request
+
+
+def _can_wait(
+    plan: records.Plan | Hold | None, holders: list[str], planner: Callable[[bool], Planner]
+) -> bool:
+    """Whether the hosts can go in turn. A plan that answers a verdict is due now."""
+    if not isinstance(plan, records.Plan) or plan.incidents:
+        return False
+    first = planner(False).for_eviction(holders[:1], "")
+    return isinstance(first, records.Plan) and first.scope == "partial"
 
 
 def _inherited(request: records.Begin, state: JobState) -> Checkpoint | None:

@@ -12,7 +12,7 @@ from firstfault.pool.standing import is_fenced
 from firstfault.recovery.replicas import State
 from firstfault.recovery.sanctions import has_record
 from firstfault.recovery.state import JobState
-from firstfault.report import alarms, hosts, incidents, standbys, words
+from firstfault.report import alarms, hosts, incidents, planned, standbys, words
 from firstfault.report.goodput import Figures
 from firstfault.report.history import History
 from firstfault.report.live import Live
@@ -44,7 +44,8 @@ def status(
         coordinator=quorum.name if quorum else "",
         job=job.name if state.begun else "",
         condition=condition,
-        headline=_headline(state, live, condition, training, age_s or 0.0),
+        headline=_headline(state, live, condition, training, age_s or 0.0)
+        + planned.headline(state),
         attention=(*_attention(state, live, quorum, stores), *_orphans(history.orphans)),
         held=live.blocked.reason if live and live.blocked and condition == "held" else "",
         failure=state.failure,

@@ -141,6 +141,12 @@ class SwitchDown(_Fault):
     kind: Literal["switch_down"]
 
 
+class Maintenance(_Fault):
+    """An operator evicts sound hosts, and releases them when it ends."""
+
+    kind: Literal["maintenance"]
+
+
 class MgmtPartition(_Fault):
     kind: Literal["mgmt_partition"]
 
@@ -218,7 +224,7 @@ _AnyFault = (
     GpuFatal | GpuHang | RankCrash | CollectiveMismatch | HostCrash | HostFreeze | Straggler
     | NicDown | PathBlackhole | SwitchDown | MgmtPartition | ReporterCrash | TelemetryLag
     | ClockStep | BenignError | LogFlood | CommonCause | StaleRejoin | StorageWait
-    | WrongNumbers | BadBatch | CoordCrash | CoordStall | CoordPartition
+    | WrongNumbers | BadBatch | CoordCrash | CoordStall | CoordPartition | Maintenance
 )  # fmt: skip
 KINDS: dict[str, type[Table]] = {
     get_args(table.model_fields["kind"].annotation)[0]: table for table in get_args(_AnyFault)

@@ -7,6 +7,7 @@ from zlib import crc32
 
 from firstfault import records
 from firstfault.sim import faults
+from firstfault.sim.checker.planned import evicted
 from firstfault.sim.checker.run import Decision, Judgement, Run
 from firstfault.sim.checker.verdicts import served
 from firstfault.sim.history import Accepted, Chosen, Exited, Started
@@ -53,6 +54,8 @@ def only_dependents_are_touched(run: Run) -> Iterator[str]:
             roots |= _dead(run, made)  # an error with no root restarts what it has killed
         if isinstance(made.record, records.Evict):
             roots |= served(run, made.before, made.record.hosts)
+        if plan.trigger == "eviction":
+            roots |= served(run, made.before, evicted(run, made))
         roots.update(made.before.parked)
         if plan.trigger == "stalled_healing":
             roots.update(made.before.healing)

@@ -19,6 +19,7 @@ from firstfault.recovery.state import JobState
 from firstfault.sim import faults
 from firstfault.sim import history as seen
 from firstfault.sim.physical.injector import Arrival, Change, Injector
+from firstfault.sim.physical.operator import REASON, REPEAT_S, Errand, Operator
 from firstfault.sim.processes import control
 from firstfault.sim.rank.workload import MAX_UNEVEN_FACTOR
 from firstfault.sim.scenario import Scenario
@@ -46,6 +47,7 @@ class Director:
         self._topology = Topology(scenario.spec())
         self._injector = Injector(scenario, self)
         self._state = JobState()
+        self._operator, self._has_errands = Operator(scenario), asyncio.Event()
         self._answered: set[str] = set()
         self._donors: dict[int, str] = {}  # by place
         self._step = (0, 0)
@@ -62,6 +64,7 @@ class Director:
             headers["Authorization"] = f"Bearer {strongest_token(credentials)}"
         async with httpx.AsyncClient(verify=trusted, headers=headers, trust_env=False) as client:
             follows = [tasks.start(self._follow(client, n)) for n in self._config.names]
+            follows.append(tasks.start(self._operate(client)))
             try:
                 await self._play(client, machines, duration_s)
             finally:
@@ -181,6 +184,8 @@ class Director:
     def _announce(self, body: Change | Arrival) -> None:
         now_s = time.monotonic()
         self._direct(body)
+        if isinstance(body, Change) and self._operator.hear(body):
+            self._has_errands.set()
         match body:
             case Change(stage="begin"):
                 self._record(seen.Fired(now_s, body.fault, body.targets))
@@ -199,6 +204,24 @@ class Director:
         self.script.append(directive)
         for send in list(self.shares.values()):
             send(directive)
+
+    async def _operate(self, client: httpx.AsyncClient) -> None:
+        while await self._has_errands.wait():
+            self._has_errands.clear()
+            while errands := self._operator.due(self._state.requests):
+                await asyncio.gather(*(self._ask(client, errand) for errand in errands))
+                await asyncio.sleep(REPEAT_S)
+
+    async def _ask(self, client: httpx.AsyncClient, errand: Errand) -> None:
+        action = {"request_id": errand.request_id, "reason": REASON, **errand.fields}
+        for name in self.live_coordinators():
+            with contextlib.suppress(httpx.HTTPError, ssl.SSLError):
+                url = self._url(name, f"actions/{errand.verb}")
+                reply = await client.post(url, json=action | {"actor": "operator"}, timeout=ASK_S)
+                if reply.status_code == httpx.codes.CONFLICT:
+                    self._operator.refused(errand)
+                if not reply.is_server_error:
+                    return
 
     async def _follow(self, client: httpx.AsyncClient, name: str) -> None:
         """After any break it reads from the start again, to see a coordinator change its story."""

@@ -8,12 +8,13 @@ from firstfault.sim.physical.injector import Arrival, Change
 from firstfault.sim.physical.physics import Act
 from firstfault.sim.rank import effects, zombie
 from firstfault.sim.virtual.host import Host
+from firstfault.sim.virtual.operator import VirtualOperator
 from firstfault.sim.virtual.world import VirtualWorld
 
 
 class Nature:
     def __init__(self, world: VirtualWorld) -> None:
-        self._world = world
+        self._world, self._operator = world, VirtualOperator(world)
         world.timer.on_tick = self.tick
 
     def tick(self) -> None:
@@ -54,6 +55,7 @@ class Nature:
             else:
                 self._act(act, next_step)
         self._conditions_changed(change, fault, hosts)
+        self._operator.hear(change)
 
     def _processes(self, fault: faults.Fault, host: Host) -> tuple[str, ...]:
         ranks = tuple(process.name for process in host.struck_by(fault))

@@ -1,0 +1,53 @@
+"""The promises about an operator's planned work."""
+
+from collections.abc import Iterator
+
+from firstfault import records
+from firstfault.sim import faults
+from firstfault.sim.checker.run import Decision, Run
+from firstfault.sim.history import Disturbed, Extra, Starved
+
+
+def evicted(run: Run, by: Decision) -> tuple[str, ...]:
+    """The hosts that an operator has evicted before that record, and has not released."""
+    hosts: set[str] = set()
+    for made in run.decisions[: by.slot]:
+        if isinstance(made.record, records.Evict):
+            hosts.update(made.record.hosts)
+        elif isinstance(made.record, records.Release) and made.record.incident is None:
+            hosts.difference_update(made.record.hosts)
+    return tuple(sorted(hosts))
+
+
+def a_covered_move_loses_nothing(run: Run) -> Iterator[str]:
+    """Until a host has a fault, or a move lacks the spares or the standbys that it needs."""
+    faulty = (hit for hit in run.faults.values() if not _is_harmless(hit.fault))
+    until_s = min((hit.at_s for hit in faulty), default=run.end_s)
+    for made, plan in run.plans:
+        is_too_large = len(plan.replicas) > run.job.standby and _is_one_host_s(run, made, plan)
+        if plan.parked or is_too_large:
+            until_s = min(until_s, made.at_s)
+    is_disturbed = bool(run.history.of(Disturbed))
+    is_starved = bool(run.history.of(Starved))
+    if not run.job.standby or is_disturbed or is_starved:
+        return
+    longer = {(extra.lineage, extra.step) for extra in run.history.of(Extra)}
+    for step in (step for step in run.steps if step.at_s < until_s):
+        if run.global_batches and (step.lineage, step.step) in longer:
+            yield f"step {step.step} gave a replica more to do, though a standby was there"
+        elif not run.global_batches and len(step.batches) < run.job.seats:
+            yield f"step {step.step} lacks a batch, though a standby was there"
+
+
+def _is_harmless(fault: faults.Fault) -> bool:
+    return isinstance(fault, faults.Maintenance) or fault.hits == "coordinators"
+
+
+def _is_one_host_s(run: Run, made: Decision, plan: records.Plan) -> bool:
+    """Whether its replicas cannot go one at a time, since ties or evicted hosts join them."""
+    named = made.record.hosts if isinstance(made.record, records.Evict) else ()
+    places = made.before.places(run.job)
+    shared = [
+        run.topology.replicas_at(places[h]) for h in (*evicted(run, made), *named) if h in places
+    ]
+    return any(len(run.topology.closure(each)) > 1 for each in shared if each <= set(plan.replicas))

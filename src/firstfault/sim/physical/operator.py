@@ -1,0 +1,62 @@
+"""The operator of a scenario's planned work. Both harnesses put these requests to the coordinators.
+
+Each is repeated under one id until the ledger holds it, as a command's would be.
+"""
+
+from collections.abc import Container
+from typing import NamedTuple
+
+from firstfault import records
+from firstfault.sim import faults
+from firstfault.sim.physical.injector import Change
+from firstfault.sim.scenario import Scenario
+
+REPEAT_S = 0.5
+REASON = "maintenance"
+
+
+class Errand(NamedTuple):
+    verb: str
+    change: Change
+    request: records.Request
+    fields: dict[str, object]  # the same, for the API
+
+    @property
+    def request_id(self) -> str:
+        return f"{self.change.fault}-{self.change.stage}"
+
+    @property
+    def recorded_as(self) -> str:
+        return f"{self.verb}/{self.request_id}"
+
+
+def _errand(fault: faults.Fault, change: Change) -> Errand | None:
+    hosts = change.targets
+    match fault, change.stage:
+        case faults.Maintenance(), "begin" if hosts:
+            return Errand("evict", change, records.Evict(hosts, REASON), {"hosts": hosts})
+        case faults.Maintenance(), "end" if hosts:
+            return Errand("release", change, records.Release(hosts), {"hosts": hosts})
+    return None
+
+
+class Operator:
+    def __init__(self, scenario: Scenario) -> None:
+        self._scenario = scenario
+        self._errands: dict[str, list[Errand]] = {}  # by fault, in order
+
+    def hear(self, change: Change) -> bool:
+        """Returns whether it calls for a request."""
+        if errand := _errand(self._scenario.fault(change.fault), change):
+            self._errands.setdefault(change.fault, []).append(errand)
+        return errand is not None
+
+    def due(self, recorded: Container[str]) -> list[Errand]:
+        for errands in self._errands.values():
+            errands[:] = [each for each in errands if each.recorded_as not in recorded]
+        return [errands[0] for errands in self._errands.values() if errands]
+
+    def refused(self, errand: Errand) -> None:
+        """Only an eviction is tried again, for as long as its maintenance lasts."""
+        if any(each.verb != "evict" for each in self._errands[errand.change.fault]):
+            self._errands[errand.change.fault].clear()
