@@ -32,6 +32,7 @@ TABLE_WIDTH = 230
     help="attribution: each class of fault among decoys. everything: all kinds at once. "
     "hidden: a broken host that passes its tests, with few spares. "
     "standby: a second fault as a standby or the other replicas take over. "
+    "planned: a fault in the middle of an operator's work. "
     "storage: one rank waits for a file. "
     "outage: one that ends inside the time-out. harmless: ten minutes of disturbances that must "
     "change nothing. healthy: no fault. brief: 24,576 ranks.",

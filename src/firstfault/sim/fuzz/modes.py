@@ -8,7 +8,7 @@ from firstfault.job.spec import MAX_STALL_LIMIT_S
 from firstfault.sim.bench.job import REAL_TIMING
 from firstfault.sim.checker.holds import ALIKE_TO_HOLD, most_alike
 from firstfault.sim.checker.pool import RETURN_S
-from firstfault.sim.fuzz import kinds, pace, takeovers
+from firstfault.sim.fuzz import kinds, pace, planned, takeovers
 from firstfault.sim.fuzz.draft import BRIEF_JOB, UNCHANGED_SHARE, ScenarioDraft, small
 from firstfault.sim.fuzz.pace import Tables
 from firstfault.sim.fuzz.takeovers import PHASES
@@ -185,6 +185,21 @@ def _standby(rng: random.Random, seed: int) -> tuple[str, ScenarioDraft]:
     return label, draft
 
 
+def _planned(rng: random.Random, seed: int) -> tuple[str, ScenarioDraft]:
+    """An operator's work, and a fault in the middle of it. Every replica must train in the end."""
+    label, draft = list(planned.WORK)[seed % len(planned.WORK)], takeovers.small(rng)
+    planned.disturb(draft, planned.WORK[label](draft))
+    job = draft.tables["job"]
+    job["spares"] = draft.scenario.job.standby_hosts + rng.choice((0, 2, len(draft.job.hosts)))
+    late_s = draft.seconds(0, 12 * draft.step_s + 3 * draft.limit_s)
+    job["spare_arrivals"] = [{"at_s": late_s, "count": 2 * len(draft.job.hosts)}]
+    draft.tables["policy"] = {"max_full_restarts": 20}
+    draft.tables["operator_resumes"] = most_alike(draft.faults()) >= ALIKE_TO_HOLD
+    _allow_time(draft)
+    draft.tables["duration_s"] += draft.job.dp * (3 * draft.job.timing.resync_s + 8 * draft.round_s)
+    return label, draft
+
+
 def _any_moment(draft: ScenarioDraft, fault: Tables, of: str) -> Tables:
     rng, of_hosts = draft.rng, not fault["kind"].startswith("coord_")
     earlier = next(each for each in draft.tables["fault"] if each["id"] == of)
@@ -292,6 +307,7 @@ MODES: dict[str, Callable[[random.Random, int], tuple[str, ScenarioDraft]]] = {
     "everything": _everything,
     "hidden": _hidden,
     "standby": _standby,
+    "planned": _planned,
     "storage": _storage,
     "outage": _outage,
     "harmless": _harmless,

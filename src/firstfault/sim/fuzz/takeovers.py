@@ -40,7 +40,7 @@ def small(rng: random.Random) -> ScenarioDraft:
                 return draft
 
 
-def _stop(draft: ScenarioDraft, replica: int, when: Tables) -> str:
+def stop(draft: ScenarioDraft, replica: int, when: Tables) -> str:
     place = draft.rng.choice(draft.topology.places_of(replica))
     fault = kinds.lasting(draft, STOPS).fault | {"target": [f"holder:{draft.job.hosts[place]}"]}
     return draft.add(fault, when)
@@ -60,8 +60,8 @@ def _takeover(draft: ScenarioDraft, of: str) -> Tables:
 
 
 def _the_standby_fails(draft: ScenarioDraft) -> None:
-    first = _stop(draft, draft.rng.randrange(draft.job.seats), _first(draft))
-    _stop(draft, draft.job.dp - 1, _takeover(draft, first))
+    first = stop(draft, draft.rng.randrange(draft.job.seats), _first(draft))
+    stop(draft, draft.job.dp - 1, _takeover(draft, first))
 
 
 def _the_original_returns(draft: ScenarioDraft) -> None:
@@ -76,17 +76,17 @@ def _the_original_returns(draft: ScenarioDraft) -> None:
 def _too_many_fail(draft: ScenarioDraft) -> None:
     job = draft.job
     first, *rest = draft.rng.sample(range(job.dp), min(job.dp, job.standby + 2))
-    name = _stop(draft, first, _first(draft))
+    name = stop(draft, first, _first(draft))
     for replica in rest:
-        _stop(draft, replica, _takeover(draft, name))
+        stop(draft, replica, _takeover(draft, name))
 
 
 def _no_quorum(draft: ScenarioDraft) -> None:
-    first = _stop(draft, draft.rng.randrange(draft.job.dp), _first(draft))
+    first = stop(draft, draft.rng.randrange(draft.job.dp), _first(draft))
     outage: Tables = {"kind": draft.rng.choice(("coord_crash", "coord_stall"))}
     outage |= {"target": ["leader", "follower"], "for_s": draft.seconds(0.5, 2 * draft.limit_s)}
     draft.add(outage, _takeover(draft, first))
-    _stop(draft, draft.rng.randrange(draft.job.dp), _takeover(draft, first))
+    stop(draft, draft.rng.randrange(draft.job.dp), _takeover(draft, first))
 
 
 def _a_zombie(draft: ScenarioDraft) -> None:
@@ -100,7 +100,7 @@ def _a_zombie(draft: ScenarioDraft) -> None:
 
 def _wrong_numbers(draft: ScenarioDraft) -> None:
     """Batches are repeated by twins while shares change."""
-    first = _stop(draft, draft.rng.randrange(draft.job.dp), _first(draft))
+    first = stop(draft, draft.rng.randrange(draft.job.dp), _first(draft))
     fault: Tables = {"kind": "bad_batch"}
     if draft.job.dp > 3 and draft.rng.random() < 0.7:
         size, once = draft.rng.choice(("nan", "spike")), draft.rng.random() < 0.5

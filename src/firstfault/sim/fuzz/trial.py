@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator
 from msgspec import Struct
 
 from firstfault.config.loading import validate
+from firstfault.recovery.evictions import waiting_hosts
 from firstfault.sim.checker import violations
 from firstfault.sim.checker.deadline import delays_s, late_verdicts
 from firstfault.sim.checker.expectations import expectations_hold
@@ -58,7 +59,9 @@ def score(mode: str, label: str, tables: Tables) -> TrialResult:
         found.append("liveness: the job is not training at the end")
     if mode != "brief":  # its twin would take minutes more
         found += [f"harm: {text}" for text in harm_done(run)]
-    if mode == "standby" and len(run.final_replicas) < run.job.dp:
+    if staying := waiting_hosts(run.state) if mode == "planned" else ():
+        found.append(f"liveness: {staying} still run ranks at the end")
+    if mode in ("standby", "planned") and len(run.final_replicas) < run.job.dp:
         found.append(f"liveness: only {len(run.final_replicas)} replicas and standbys at the end")
     found += [f"swap: {text}" for text in swaps_come_in_time(run)]
     found += [f"origin: {text}" for text in late_origins(run)]
@@ -160,6 +163,10 @@ def _settled(world: VirtualWorld) -> bool:
     return observer.disturbed_s < observer.resumed_s < observer.stepped_s - calm_s
 
 
+def _has_done_its_work(world: VirtualWorld) -> bool:
+    return _settled(world) and not waiting_hosts(world.state)
+
+
 def _is_diagnosing(world: VirtualWorld) -> bool:
     """Whether a diagnosis is open, or a suspect that is up is still without one."""
     state = world.state
@@ -179,6 +186,7 @@ _ENDINGS: dict[str, Callable[[VirtualWorld], bool]] = {
     "everything": _settled,
     "hidden": _settled,
     "standby": _settled,
+    "planned": _has_done_its_work,
     "storage": _settled,
     "brief": _judged,
 }
