@@ -73,7 +73,8 @@ class Site:
             return [each for host, beat in beats for each in decider.on_heartbeat(host, beat, now)]
 
         run = self.timed("decoding", decode, data)
-        rest = self.timed("repeats", decider.on_repeats, run.repeats, now)
+        rest, orders = self.timed("repeats", decider.on_repeats, run.repeats, now)
+        self.deliver(orders)
         beats = self.timed("decoding", list, ((host, decode_beat(each)) for host, each in rest))
         beats += (each for each in run.messages if not isinstance(each[1], Batch))
         self.deliver(self.timed("changes", hear, beats))

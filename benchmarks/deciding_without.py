@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from benchmarks import deciding_cost, light_hosts
 from firstfault.coordinator import backlog
-from firstfault.coordinator.decider import rests
+from firstfault.coordinator.decider import repeats, rests
 from firstfault.observe.roster import Roster
 from firstfault.recovery.sit_out.heard import Heard
 from firstfault.recovery.sit_out.twins import Twins
@@ -21,6 +21,8 @@ def without(saving: str) -> None:
     match saving:
         case "repeats":
             backlog.MAX_REPEAT_BYTES = 0
+        case "kinds":
+            repeats.CROWD_HOSTS = sys.maxsize
         case "still":
             light_hosts.Crowd._beat = lambda *arguments: replace(beat(*arguments), still=0)
         case "groups":
@@ -34,7 +36,7 @@ def without(saving: str) -> None:
                 h for h in hosts if not roster.is_heard(h, now_s) or roster.beats[h].unplugged
             }
         case _:
-            raise SystemExit("Give repeats, still, groups, twins, rest or witnesses.")
+            raise SystemExit("Give repeats, kinds, still, groups, twins, rest or witnesses.")
 
 
 if __name__ == "__main__":

@@ -35,7 +35,7 @@ def test_a_heartbeat_is_a_repeat_only_once_one_like_it_has_been_passed_on():
     backlog.add("h0", louder)
     run = backlog.take(10)
     assert (run.messages, run.repeats.hosts, run.repeats.loudest) == ([], ["h0"], [(5, "h0")])
-    assert decode(run.repeats.beats[0]) == louder
+    assert decode(run.repeats.groups[0].beats[0]) == louder
     for other in (
         replace(BEAT, incarnation=8),
         replace(BEAT, calm=0),
@@ -53,6 +53,31 @@ def test_changes_and_repeats_take_their_turns_so_neither_holds_up_the_other():
         backlog.add(host, BEAT)
     backlog.take(100)
     for number, host in enumerate(hosts):
-        backlog.add(host, replace(BEAT, calm=2) if number % 20 == 0 else BEAT)
+        backlog.add(host, replace(BEAT, calm=2, healthy=False) if number % 20 == 0 else BEAT)
     run = backlog.take(3)
     assert ([host for host, _ in run.messages], run.repeats.hosts[-1]) == (["h0", "h20"], "h19")
+
+
+def test_a_hosts_heartbeat_never_overtakes_the_report_that_it_names():
+    backlog, report = Backlog(), batch(lane="urgent", role="report")
+    for host in ("h0", "h1"):
+        backlog.add(host, BEAT)
+    backlog.add("h0", report)
+    backlog.add("h0", naming := replace(BEAT, reported=1, calm=2))
+    assert backlog.take(1).messages == [("h0", naming), ("h0", report)]
+
+
+def test_changes_go_by_kind_but_an_older_heartbeat_or_a_hosts_own_news_goes_by_itself():
+    backlog, hosts = Backlog(), ("h0", "h1", "h2", "h3", "h4")
+    for host in hosts:
+        backlog.add(host, replace(BEAT, slot=5))
+    backlog.take(10)
+    changes = {"slot": 6}, {"slot": 7}, {"slot": 6}, {"slot": 4}, {"slot": 6, "broken": True}
+    for host, change in zip(hosts, changes, strict=True):
+        backlog.add(host, replace(BEAT, calm=2, **change))
+    run = backlog.take(10)
+    assert [(g.hosts, g.spots) for g in run.repeats.groups] == [
+        (["h0", "h2"], [(), ()]),
+        (["h1"], [()]),
+    ]
+    assert [host for host, _ in run.messages] == ["h3", "h4"]

@@ -28,7 +28,7 @@ BEAT = Heartbeat(7, 0, 0, 0, (), True)
 
 
 def untaken(repeats):
-    return list(zip(repeats.hosts, repeats.beats, strict=True))
+    return repeats.each()
 
 
 class Site:

@@ -43,7 +43,9 @@ class Repeating:
             self.front.add(host, beat)
         while self.front:
             run = self.front.take(50)
-            rest = [(h, decode(data)) for h, data in self.decider.on_repeats(run.repeats, self.now)]
+            rest, orders = self.decider.on_repeats(run.repeats, self.now)
+            self.told += ((host, each.message) for each in orders for host in each.to)
+            rest = [(host, decode(data)) for host, data in rest]
             for host, beat in (*rest, *run.messages):
                 self.one_by_one.append(host)
                 effects = self.decider.on_heartbeat(host, beat, self.now)

@@ -1,8 +1,10 @@
 """Heartbeats that say nothing new are taken in bulk, and nothing that they say is lost."""
 
+import pytest
 from msgspec.structs import replace
 
 from firstfault import records
+from firstfault.coordinator.decider import repeats
 from firstfault.coordinator.decider.pull import SAMPLE_HOSTS
 from tests.decider.repeating import HOSTS, Repeating
 
@@ -84,3 +86,67 @@ def test_one_that_is_behind_asks_no_more_than_a_sample_to_report_a_stall():
             site.round(lambda host, site=site: replace(site.beat(host, "across"), untold="waits"))
         asked[behind_s] = len({each.to for each in site.asked if each.message.watch})
     assert asked == {0.0: len(HOSTS), 3.0: SAMPLE_HOSTS}
+
+
+@pytest.fixture
+def crowd(monkeypatch):
+    monkeypatch.setattr(repeats, "CROWD_HOSTS", 0)
+    site = Repeating()
+    site.settle()
+    return site
+
+
+def test_a_wait_that_the_whole_job_begins_and_ends_costs_one_heartbeat_each_time(crowd):
+    crowd.round(lambda host: replace(crowd.beat(host, "across"), untold="waits"))
+    assert len(crowd.one_by_one) == 1 and len(crowd.decider._sit_outs._heard) == len(HOSTS)
+    assert sorted(crowd.decider.live(crowd.now).stalled) == sorted(HOSTS)
+    crowd.round(lambda host: replace(crowd.beat(host), calm=3))
+    assert len(crowd.one_by_one) == 2 and len(crowd.decider._sit_outs._heard) == 0
+    assert crowd.decider.live(crowd.now).stalled == ()
+
+
+def test_ranks_that_stop_sit_out_as_soon_though_their_heartbeats_are_taken_in_bulk(crowd):
+    hung, from_s = ("h101", "h102", "h103"), crowd.now_s
+
+    def beats(host):
+        doing, point = ("idle", 4) if host in hung else ("across", 9)
+        return crowd.beat(host, doing, from_s, point, needed_s=3.0)
+
+    while not isinstance(record := crowd.round(beats), records.SitOut) and crowd.now_s < 30:
+        pass
+    assert (record.replicas, crowd.now_s - from_s) == ((101, 102, 103), 12.0)
+    assert "h101" not in crowd.one_by_one
+
+
+def test_news_of_a_hosts_own_is_never_taken_in_bulk(crowd):
+    crowd.round(lambda host: replace(crowd.beat(host), calm=3, leaving=host == "h100"))
+    assert crowd.roster.leaving == {"h100"} and len(crowd.one_by_one) == 2
+
+
+def sit_out(site):
+    entry = records.Entry(record=records.SitOut((7,), "a test"), by="c0", wall_ns=2)
+    site.decider.on_chosen(records.encode(entry), site.now)
+
+
+def test_a_crowd_that_has_missed_its_orders_is_sent_them_in_bulk(crowd):
+    sit_out(crowd)
+    crowd.round()
+    assert sorted(host for host, _ in crowd.told) == sorted(HOSTS) and len(crowd.one_by_one) <= 2
+
+
+def test_one_that_is_behind_sends_no_orders_again_for_heartbeats_from_before_them(crowd):
+    crowd.decider.has_read_to(crowd.now_s - 0.1)
+    sit_out(crowd)
+    crowd.round()
+    assert crowd.told == []
+
+
+def test_one_that_is_far_behind_goes_on_deciding_through_a_short_pause_and_says_how_far():
+    site = Repeating()
+    for _ in range(5):
+        site.settle()
+    site.decider.has_read_to(site.now_s - 10.0)
+    site.now_s += 1.5
+    site.round()
+    assert site.roster.has_heard_enough(HOSTS, site.now_s)
+    assert site.decider.live(site.now).behind_s == 12.0

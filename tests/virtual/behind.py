@@ -79,7 +79,8 @@ def behind(pass_s, from_s=0.0, until_s=float("inf"), greeting_s=0.0, uneven_s=0.
             )
             while len(self._pipe) > RUNS_ON_THEIR_WAY * is_slow:
                 run = self._pipe.popleft()
-                rest = self.core.decider.on_repeats(run.repeats, now)
+                rest, orders = self.core.on_repeats(run.repeats, now)
+                self._carry_out(orders)
                 cost += len(run.repeats.hosts) - len(rest)
                 for host, message in (*((h, decode(data)) for h, data in rest), *run.messages):
                     self._carry_out(self.core.on_host(host, message, now))

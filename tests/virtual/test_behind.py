@@ -72,9 +72,9 @@ def test_one_that_has_yet_to_read_of_a_hosts_death_does_not_say_that_it_has_resu
     assert [(each.hosts, each.closed == "resumed") for each in verdicts] == [(["h3"], False)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-def test_a_hang_is_named_within_a_minute_by_coordinators_that_stay_far_behind():
-    verdicts = far_behind("gpu_hang", "h4")
-    if [each.hosts for each in verdicts] != [["h4"]]:
-        pytest.fail(f"it may be late, but never wrong: {verdicts}")
+@pytest.mark.parametrize("host", ["h3", "h4"])
+@pytest.mark.parametrize("kind", ["gpu_hang", "host_crash", "nic_down"])
+def test_a_fault_is_named_within_a_minute_by_coordinators_that_stay_far_behind(kind, host):
+    verdicts = far_behind(kind, host)
+    assert [each.hosts for each in verdicts] == [[host]]
     assert verdicts[0].after_s <= 60

@@ -5,46 +5,63 @@ report, however often its agent sends it. So a deciding process that falls behin
 less often, and is never further behind than one pass over them. A fault's own record does not wait
 for that pass.
 
-A heartbeat that only repeats its host's last is passed on apart, encoded, and many go in one run.
+A host's reports go on its turn, with its heartbeat. A report counts only while the heartbeat names
+it as the latest, so if they took turns apart, a host that went on reporting would never count.
+
+Heartbeats that say nothing new of their own hosts are passed on apart: encoded, and by their kinds.
 """
 
 from collections import OrderedDict, deque
 from heapq import nlargest
-from typing import cast
 
 from msgspec import Struct
 from msgspec.msgpack import encode
 
+from firstfault.coordinator import kinds
 from firstfault.coordinator.calls import FromHosts
 from firstfault.evidence.batch import Batch
 from firstfault.wire.messages import Heartbeat
-from firstfault.wire.repeats import Repeats
+from firstfault.wire.repeats import Alike, Repeats
 
 MAX_BATCH_BYTES = 32 << 20  # past this, batches are dropped, and their agents send them again
 OVERHEAD_BYTES = 512  # of a batch or one of its kinds, so that tiny ones are bounded too
 REPEATS_PER_MESSAGE = 16  # in a run, since they cost the deciding process about as much as one
-MAX_REPEAT_BYTES = 4096  # a longer one goes as a change
+REPORTS_PER_TURN = 16  # any more of one host's take turns of their own
+MAX_REPEAT_BYTES = 4096  # a longer one goes by itself
+REPEAT, CHANGE, NEWS = range(3)  # since its host's last: in counters, in its kind, or of its own
 
-_Key = str | tuple[str, int, int, int]  # a heartbeat's host, or a batch's stream and span
+_Span = tuple[str, int, int, int]  # of a batch, with its stream
 
 
-class _Waiting(Struct, gc=False):
+class _Turn(Struct, gc=False):
     host: str
-    message: Heartbeat | Batch
-    since_s: float  # it had not arrived before this
-    is_repeat: bool = False
+    since_s: float  # none of it had arrived before this
+    beat: Heartbeat | None = None
+    differs: int = REPEAT
+    kind: int = 0
+    reports: tuple[Batch, ...] = ()
+
+
+class _Last(Struct, gc=False):
+    """Of a host's latest heartbeat, if that was numbered."""
+
+    number: tuple[int, int, int]
+    slot: int
+    own: object
+    kind: int
 
 
 class Backlog:
     def __init__(self) -> None:
-        self._messages: OrderedDict[_Key, _Waiting] = OrderedDict()  # in order of arrival
+        self._turns: OrderedDict[str | _Span, _Turn] = OrderedDict()  # in order of arrival
+        self._spans: set[_Span] = set()  # of the reports in those
         self._pressing: deque[tuple[str, Batch]] = deque()
-        self._numbers: dict[str, tuple[int, int, int]] = {}  # of each host's latest heartbeat
+        self._last: dict[str, _Last] = {}
         self._batch_bytes = 0
         self._read_to_s = 0.0
 
     def __len__(self) -> int:
-        return len(self._messages) + len(self._pressing)
+        return len(self._turns) + len(self._pressing)
 
     def has_read_to(self, at_s: float) -> None:
         """All that reached the machine before this has been added."""
@@ -55,43 +72,77 @@ class Backlog:
         if isinstance(message, Heartbeat):
             self._add_heartbeat(host, message)
             return True
-        key = host, message.incarnation, message.first, message.count
-        if self._batch_bytes >= MAX_BATCH_BYTES or key in self._messages:
+        span = _span(host, message)
+        if self._batch_bytes >= MAX_BATCH_BYTES or span in self._spans:
             return False
+        self._batch_bytes += _size(message)
         if pressing:
             self._pressing.append((host, message))
-        else:
-            self._messages[key] = _Waiting(host, message, self._read_to_s)
-        self._batch_bytes += _size(message)
+            return True
+        self._spans.add(span)
+        is_full = len(self._turn(host, host).reports) >= REPORTS_PER_TURN
+        self._turn(span if is_full else host, host).reports += (message,)
         return True
 
+    def _turn(self, key: str | _Span, host: str) -> _Turn:
+        if (turn := self._turns.get(key)) is None:
+            turn = self._turns[key] = _Turn(host, self._read_to_s)
+        return turn
+
     def _add_heartbeat(self, host: str, beat: Heartbeat) -> None:
-        number = beat.incarnation, beat.calm, beat.still
-        is_repeat = bool(beat.calm or beat.still) and self._numbers.get(host) == number
-        if earlier := self._messages.get(host):  # it takes that one's place, so that all get a turn
-            earlier.message, earlier.is_repeat = beat, is_repeat and earlier.is_repeat
-        else:
-            self._messages[host] = _Waiting(host, beat, self._read_to_s, is_repeat)
-        self._numbers[host] = number
+        turn = self._turn(host, host)
+        differs, turn.kind = self._compare(host, beat)
+        turn.beat, turn.differs = beat, max(differs, turn.differs)
+
+    def _compare(self, host: str, beat: Heartbeat) -> tuple[int, int]:
+        if not (beat.calm or beat.still):
+            self._last.pop(host, None)
+            return NEWS, 0
+        number, last = (beat.incarnation, beat.calm, beat.still), self._last.get(host)
+        if last and last.number == number:
+            return REPEAT, last.kind
+        this = self._last[host] = _Last(number, beat.slot, kinds.own(beat), hash(kinds.kind(beat)))
+        is_change = last and last.own == this.own and last.slot <= this.slot
+        return CHANGE if is_change else NEWS, this.kind
 
     def take(self, most: int) -> FromHosts:
-        messages, repeats, errors = self._messages, Repeats(), []
+        turns, room = self._turns, most * REPEATS_PER_MESSAGE
+        groups: dict[tuple[int, int], Alike] = {}
+        errors: list[tuple[int, str]] = []
         taken: list[tuple[str, Heartbeat | Batch]] = []
+        reports: list[tuple[str, Batch]] = []
         taken += (self._pressing.popleft() for _ in range(min(most, len(self._pressing))))
-        while messages and len(taken) + len(repeats.hosts) // REPEATS_PER_MESSAGE < most:
-            each = messages.popitem(last=False)[1]
-            if each.is_repeat and len(data := encode(each.message)) <= MAX_REPEAT_BYTES:
-                repeats.hosts.append(each.host)
-                repeats.beats.append(data)
-                errors.append(cast(Heartbeat, each.message).errors)
-            else:
-                taken.append((each.host, each.message))
-        if any(errors):
-            repeats.loudest.extend(nlargest(2, zip(errors, repeats.hosts, strict=True)))
+        while turns and (len(taken) + len(reports)) * REPEATS_PER_MESSAGE < room:
+            each = turns.popitem(last=False)[1]
+            host, beat = each.host, each.beat
+            if each.reports:
+                reports += ((host, report) for report in each.reports)
+                self._spans.difference_update(_span(host, report) for report in each.reports)
+            if beat is None:
+                continue
+            data = b"" if each.differs == NEWS else encode(beat)
+            if not 0 < len(data) <= MAX_REPEAT_BYTES:
+                taken.append((host, beat))
+                continue
+            if (group := groups.get((each.kind, each.differs))) is None:
+                group = groups[each.kind, each.differs] = Alike(each.kind, [], [], [])
+            group.hosts.append(host)
+            group.beats.append(data)
+            if each.differs == CHANGE:
+                group.spots.append(kinds.spots(beat))
+            if beat.errors:
+                errors.append((beat.errors, host))
+            room -= 1
+        repeats = Repeats(list(groups.values()), nlargest(2, errors))
+        taken += reports
         if self._batch_bytes:
             self._batch_bytes -= sum(_size(each) for _, each in taken if isinstance(each, Batch))
-        read_to_s = next(iter(messages.values())).since_s if messages else self._read_to_s
+        read_to_s = next(iter(turns.values())).since_s if turns else self._read_to_s
         return FromHosts(taken, 0.0 if self._pressing else read_to_s, repeats)
+
+
+def _span(host: str, batch: Batch) -> _Span:
+    return host, batch.incarnation, batch.first, batch.count
 
 
 def _size(batch: Batch) -> int:

@@ -42,6 +42,7 @@ from firstfault.store.messages import Fill, StoreMessage
 from firstfault.wire.lives import Lives
 from firstfault.wire.members import MAX_COORDINATORS, Location, Members
 from firstfault.wire.messages import Heartbeat, Orders, Unheard
+from firstfault.wire.repeats import Repeats
 from firstfault.wire.trust import Holders, describe_change, describe_conflict
 
 FromHost = Heartbeat | Batch
@@ -164,6 +165,11 @@ class CoordinatorCore:
         if message.host != host:
             raise Forbidden(f"{host} may not send events for {message.host}")
         return self.post(host, message, now)
+
+    def on_repeats(self, run: Repeats, now: Now) -> tuple[list[tuple[str, bytes]], list[Effect]]:
+        """Those that it returns are for `on_host`, once they have been decoded."""
+        rest, orders = self.decider.on_repeats(run, now)
+        return rest, [*orders] if orders and self.ledger.is_in_touch(now.mono_s) else []
 
     def _on_heartbeat(self, host: str, beat: Heartbeat, now: Now) -> list[Effect]:
         state = self.decider.state

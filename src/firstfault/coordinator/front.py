@@ -19,7 +19,7 @@ from functools import partial
 
 from firstfault.config.cluster import Config
 from firstfault.coordinator.agenda import Agenda, is_routine
-from firstfault.coordinator.backlog import Backlog
+from firstfault.coordinator.backlog import REPORTS_PER_TURN, Backlog
 from firstfault.coordinator.calls import Disconnect, FrontStatus, Tell, ToHosts
 from firstfault.coordinator.core import FromHost
 from firstfault.coordinator.endpoint import Endpoint
@@ -37,7 +37,8 @@ from firstfault.wire.trust import Holders, Trust, holders_of
 # A fatal record waits for up to one round. journal/cost-of-a-heartbeat.md has the trade-off.
 ROUND_S, HOSTS_FOR_ROUNDS = 0.02, 128
 IDLE_ROUND_S = 0.08  # with nothing to pass on but how far it has read
-RUN_MESSAGES = MAX_COORDINATOR_FRAME_BYTES // MAX_HOST_FRAME_BYTES - 1  # so any run fits a frame
+# So that any run fits a frame, though its last turn is taken whole.
+RUN_MESSAGES = MAX_COORDINATOR_FRAME_BYTES // MAX_HOST_FRAME_BYTES - 1 - REPORTS_PER_TURN
 UNREAD_BYTES = 64 << 10  # while more than this waits in the pipe, messages wait in the backlog
 SEND_CHUNK = 64
 REPORT_GAP_S = 0.5

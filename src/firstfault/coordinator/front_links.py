@@ -102,6 +102,7 @@ class FrontLinks:
                 self._agenda.add(partial(self._take, index, host, message), first=message.telling)
             elif isinstance(message, Batch):
                 self._take(index, host, message)
+                self._on_taken()
 
     def _taking(
         self, index: int, repeats: Repeats, beats: list[tuple[str, FromHost]], read_to_s: float

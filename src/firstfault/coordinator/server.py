@@ -151,15 +151,17 @@ class Server:
 
     def _on_repeats(self, run: Repeats) -> list[tuple[str, bytes]]:
         now = self._machine.now()
-        self._heard_a_host_s = now.mono_s if run.hosts else self._heard_a_host_s
-        return self._core.decider.on_repeats(run, now)
+        self._heard_a_host_s = now.mono_s if run.groups else self._heard_a_host_s
+        rest, orders = self._core.on_repeats(run, now)
+        self._queue(orders)
+        return rest
 
     def _on_host(self, host: str, message: FromHost) -> None:
         # The hot path. A heartbeat answers no caller and changes no grant.
         now = self._machine.now()
         self._heard_a_host_s = self._heard_a_host_s if isinstance(message, Batch) else now.mono_s
         if effects := self._core.on_host(host, message, now):
-            self._perform(effects)
+            self._queue(effects)  # it leaves with the rest of its slice
 
     def _on_taken(self) -> None:
         self._core.decider.has_read_to(self._fronts.read_to_s)
@@ -293,6 +295,10 @@ class Server:
         self._call_server.review()
 
     def _perform(self, effects: Sequence[Effect]) -> None:
+        self._queue(effects)
+        self._settle()
+
+    def _queue(self, effects: Sequence[Effect]) -> None:
         for effect in effects:
             match effect:
                 case Send():
@@ -307,7 +313,6 @@ class Server:
                     self._store_disk.store(effect)
                 case LoadPage():
                     self._store_disk.load(effect)
-        self._settle()
 
     def _settle(self) -> None:
         self._fronts.flush()

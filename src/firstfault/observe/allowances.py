@@ -15,13 +15,12 @@ def long_still(state: Recorded, roster: Roster, now_s: float) -> Iterator[Suspec
     """Hosts that have made no move for the stall limit, unless all that work with them are so."""
     still: dict[int | None, dict[str, float]] = {}  # by replica; None for all that train
     is_uneven = set[int | None]()
-    standing = roster.beats.standing
-    allowed = (d for host in roster.long_still for d in standing[host].duties if d.moving)
-    for host in state.places if state.running and any(allowed) else ():
-        beats = roster.beats if host in roster.long_still else standing
+    for host in state.places if state.running and roster.long_allowed else ():
+        beats = roster.beats if host in roster.long_allowed else roster.beats.standing
         for duty in beats[host].duties if roster.is_heard(host, now_s) else ():
             circle = None if state.view.trains(duty.replica) else duty.replica
-            is_allowed = duty.moving and not duty.only_waits and duty.phase != "finished"
+            is_allowed = host in roster.long_allowed and duty.moving
+            is_allowed = is_allowed and not duty.only_waits and duty.phase != "finished"
             if not is_allowed or duty.most_still_s < LONG_STILL_S:
                 is_uneven.add(circle)
             if is_allowed and circle is not None and duty.phase == "training":

@@ -11,7 +11,8 @@ decode = msgspec.msgpack.Decoder(Heartbeat).decode
 
 class Beats(Mapping[str, Heartbeat]):
     def __init__(self) -> None:
-        # The same but for their counters, which may be old. A walk over the job should use these.
+        # The same in what is a host's own (see `coordinator.kinds`), though the rest may be old.
+        # A walk over the job should use these.
         self.standing: dict[str, Heartbeat] = {}
         self._unread: dict[str, bytes] = {}
 
@@ -19,6 +20,9 @@ class Beats(Mapping[str, Heartbeat]):
         if host in self._unread:
             self.standing[host] = decode(self._unread.pop(host))
         return self.standing[host]
+
+    def get(self, host: str, default: None = None) -> Heartbeat | None:  # type: ignore[override]
+        return self[host] if host in self.standing else default
 
     def __setitem__(self, host: str, beat: Heartbeat) -> None:
         self.standing[host] = beat

@@ -26,9 +26,9 @@ A host that is out of the view is *apart* while a path that it would need is kno
 replica is not admitted, and that path is probed for as long.
 """
 
-from collections import Counter, OrderedDict, defaultdict, deque
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
-from itertools import chain, filterfalse, islice, repeat
+from itertools import chain, filterfalse, islice
 from math import inf
 from zlib import crc32
 
@@ -39,6 +39,7 @@ from firstfault.observe.polls import WITNESSES_NEEDED, Poll
 from firstfault.observe.probings import Probings
 from firstfault.observe.recorded import Recorded
 from firstfault.observe.roster import Roster
+from firstfault.observe.stamps import Rows, Stamps
 from firstfault.observe.stuck_paths import StuckPaths
 from firstfault.observe.weak_links import WeakLinks
 from firstfault.wire.messages import Ask, Heartbeat
@@ -49,6 +50,7 @@ PANEL = 16  # witnesses of a host that is heard; in a small job, that is all the
 MAX_TARGETS = 256  # at a time; more would bury a coordinator that is merely behind
 MAX_TRIES = 64  # hosts looked at for each witness
 STUCK_SETTLES = 2  # by then probes have found any cut, and TCP has tried four times or more
+ROUNDING_S = 1e-8  # so that a look at `wake_at` finds the host that it is for
 STEPS_TO_SERVE = 2  # the first may have been decided before the host fell silent
 
 _Passed = dict[str, dict[str, Probe]]  # by target, and then by prober
@@ -57,7 +59,7 @@ _Passed = dict[str, dict[str, Probe]]  # by target, and then by prober
 class Reach:
     def __init__(self, state: Recorded, roster: Roster) -> None:
         self._state, self._roster = state, roster
-        self._heard_at_s: OrderedDict[str, float] = OrderedDict()  # longest silent first
+        self._heard_at_s = Stamps(roster.numbering)
         self._unheard: dict[str, int] = {}  # host -> the job's step when it last gave any sign
         # When each of those last gave any sign, unless its kernel has been seen to be away too.
         self._asleep_since_s: dict[str, float] = {}
@@ -83,9 +85,11 @@ class Reach:
     @property
     def wake_at(self) -> float:
         """When the next heartbeat will be overdue, once it cannot be waiting in a queue."""
-        first_s = next(iter(self._heard_at_s.values()), inf)
-        due_s = first_s + OVERDUE_BEATS * self._roster.timing.heartbeat_s + self._slack.extra_s
+        due_s = self._due_s(self._heard_at_s.first_s)
         return due_s if due_s <= self._roster.read_to_s else inf
+
+    def _due_s(self, heard_at_s: float) -> float:
+        return heard_at_s + OVERDUE_BEATS * self._roster.timing.heartbeat_s + self._slack.extra_s
 
     @property
     def is_quiet(self) -> bool:
@@ -95,17 +99,17 @@ class Reach:
         """Starts the clock of hosts that have never been heard."""
         for host in filterfalse(self._heard_at_s.__contains__, hosts):
             if host not in self._unheard:
-                self._heard_at_s.setdefault(host, now_s)
+                self._heard_at_s[host] = now_s
 
     def expect_anew(self, hosts: list[str], now_s: float) -> None:
         """Starts those clocks again."""
         for host in filter(self._unheard.__contains__, hosts):
             del self._unheard[host]
-        self.hear_again(hosts, now_s)
+        self._heard_at_s.update(dict.fromkeys(hosts, now_s))
 
     def hear(self, host: str, beat: Heartbeat, now_s: float) -> bool:
         """Returns whether it tells of a host that cannot be reached."""
-        if self._heard_at_s.pop(host, inf) < self._in_time_from_s(now_s):
+        if self._heard_at_s.at_s(host) < self._in_time_from_s(now_s):
             self._late.on_gap(host, 0.0, now_s)
         self._heard_at_s[host] = now_s
         if self._unheard.pop(host, None) is not None:
@@ -125,17 +129,13 @@ class Reach:
         has_failed = self._probes.hear(host, beat.probes)
         return is_news or (has_failed if beat.probes else beat.unplugged)
 
-    def hear_again(self, hosts: list[str], now_s: float) -> None:
-        """For heartbeats that are like their hosts' last, and in time."""
-        self._heard_at_s.update(zip(hosts, repeat(now_s)))
-        deque(map(self._heard_at_s.move_to_end, hosts), 0)
+    def hear_again(self, rows: Rows, now_s: float) -> None:
+        """For heartbeats that say nothing new of their hosts, and are in time."""
+        self._heard_at_s.renew(rows, now_s)
 
-    def late_among(self, hosts: list[str], now_s: float) -> list[int]:
-        """Where in this list those are that have been missed, or have left a gap."""
-        from_s = self._in_time_from_s(now_s)
-        heard_at_s = list(map(self._heard_at_s.get, hosts, repeat(-inf)))
-        is_any = min(heard_at_s) < from_s
-        return [at for at, at_s in enumerate(heard_at_s) if at_s < from_s] if is_any else []
+    def late_among(self, rows: Rows, now_s: float) -> list[int]:
+        """Where among these the hosts are that have been missed, or have left a gap."""
+        return self._heard_at_s.not_since(rows, self._in_time_from_s(now_s))
 
     def _in_time_from_s(self, now_s: float) -> float:
         return self._roster.read_s(now_s) - self._roster.timing.probe_timeout_s
@@ -145,13 +145,15 @@ class Reach:
         return self._unplugged.get(host, False)
 
     def is_heard(self, host: str) -> bool:
-        return host in self._heard_at_s
+        return self._heard_at_s.at_s(host) < inf
 
     def look(self, now_s: float) -> list[Send]:
         """Brings `cut_off` up to date, and returns the asks for the probes that it needs."""
         self._slack.relax(self._roster.timing.heartbeat_s, now_s)
-        while self.wake_at <= now_s:
-            host, heard_at_s = self._heard_at_s.popitem(last=False)
+        until_s = min(now_s, self._roster.read_to_s)
+        due = self._heard_at_s.before(until_s - self._due_s(0.0) + ROUNDING_S)
+        for host, heard_at_s in due.items():
+            del self._heard_at_s[host]
             if host in self._roster.beats:
                 self._asleep_since_s[host] = heard_at_s
             self._unheard[host] = self._roster.step
@@ -305,7 +307,7 @@ class Reach:
     def _is_overdue(self, host: str) -> bool:
         """Whether it counts as heard only thanks to the slack."""
         due_s = min(self._now_s, self._roster.read_to_s) - self._roster.timing.probe_timeout_s
-        return self._heard_at_s.get(host, inf) < due_s
+        return self._heard_at_s.at_s(host) < due_s
 
     def may_sleep_as_others_did(self, host: str) -> bool:
         """If so, only the whole job's wait for it shows that its ranks have stopped."""

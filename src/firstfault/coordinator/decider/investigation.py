@@ -84,12 +84,12 @@ class Investigation:
         unseen = self._unseen(case, unheard_s, now_s)
         returning = returns.candidates(self._state, self._roster, now_s)
         vouchers = witnesses(self._state, self._roster, now_s)[0] if returning else []
-        pulled = self._pull.hosts(case, self._roster.is_behind(now_s), now_s)
+        behind_s = self._roster.behind_s(now_s) if self._roster.is_behind(now_s) else 0.0
+        pulled = self._pull.hosts(case, bool(behind_s), now_s)
         doubted = {host for hosts in self._troubled for host in hosts}
         handshakes = self._supplies.look(doubted, now_s)
-        return (
-            self._inquiry.ask(case, unseen, probed, returning, vouchers, pulled, now_s) + handshakes
-        )
+        asks = self._inquiry.ask(case, unseen, probed, returning, vouchers, pulled, behind_s, now_s)
+        return asks + handshakes
 
     def hear(self, host: str, beat: Heartbeat, previous: Heartbeat | None) -> bool:
         """Returns whether it newly says that waiting may end on its host."""
@@ -98,6 +98,9 @@ class Investigation:
             return False
         self._pull.hear(host, beat.untold)
         return beat.untold == "ends"
+
+    def hear_alike(self, hosts: list[str], like: Heartbeat) -> None:
+        self._pull.hear_alike(hosts, like.untold)
 
     def on_first_fault(self, host: str) -> list[Send]:
         return self._inquiry.ask_neighbours(host)

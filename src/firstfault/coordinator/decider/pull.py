@@ -15,8 +15,9 @@ Answers that are on their way count against these limits. A coordinator that is 
 ask the rest: the stall may be over, and their answers would keep it behind.
 """
 
+from collections import deque
 from collections.abc import Iterable
-from itertools import chain, islice
+from itertools import chain, islice, repeat
 from math import inf
 
 from firstfault.attribution.case import MAX_AMBIGUOUS_HOSTS, Case
@@ -50,6 +51,13 @@ class Pull:
         self._waits.pop(host, None)
         if untold:
             (self._ends if untold == "ends" else self._waits)[host] = None
+
+    def hear_alike(self, hosts: list[str], untold: Untold) -> None:
+        for told, flagged in (("ends", self._ends), ("waits", self._waits)):
+            if told == untold:
+                flagged.update(dict.fromkeys(hosts))
+            elif flagged:
+                deque(map(flagged.pop, hosts, repeat(None)), 0)
 
     def hosts(self, case: Case | None, is_behind: bool, now_s: float) -> list[str]:
         ends, waits = self._ends, self._waits

@@ -7,13 +7,18 @@ costs what its few groups do.
 
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import cache
+from itertools import filterfalse, islice
 from math import inf
 from typing import NamedTuple
 
 from firstfault.observe.reach import Reach
 from firstfault.observe.roster import Roster
 from firstfault.recovery.state import JobState
-from firstfault.wire.messages import Doing, Duty, Late
+from firstfault.wire.messages import Doing, Duty, Heartbeat, Late
+from firstfault.wire.repeats import Spot
+
+CROWD_REPLICAS = 64
+MOST_OF_A_CROWD = 16  # replicas looked at, of those that wait across replicas at one point
 
 
 class Part(NamedTuple):
@@ -72,13 +77,16 @@ class Troubles(Mapping[int, Trouble]):
 
 
 _Key = tuple[int, str]  # a replica and a host
-_Stand = tuple[int, int, tuple[int, ...]] | None  # shard, step and points; None if it has failed
+# A shard, a step, points, and whether all there wait across replicas. None if it has failed.
+_Stand = tuple[int, int, tuple[int, ...], bool] | None
 
 
 class Heard:
     def __init__(self, state: JobState, roster: Roster, reach: Reach) -> None:
         self._state, self._roster, self._reach = state, roster, reach
         self._parts: dict[_Key, Part] = {}
+        self._changed: set[str] = set()  # hosts whose parts there differ in more than their ages
+        self._waiting: set[str] = set()  # hosts known to go on waiting across replicas
         self._troubled: dict[int, dict[str, _Stand]] = {}  # by replica, and then by host
         self._standing: dict[_Stand, dict[_Key, None]] = {}  # the same parts
         self._looked_up: dict[tuple[int, int], Part | None] = {}  # in this look
@@ -96,26 +104,58 @@ class Heard:
     def take(self, host: str, duties: tuple[Duty, ...], at_s: float) -> bool:
         """Returns whether a member of the view has trouble there, or has just got over it."""
         view, is_news = self._state.view, False
+        self._changed.discard(host)
+        (self._waiting.add if _go_on_waiting(duties) else self._waiting.discard)(host)
         for duty in duties:
             if duty.generation != view.generation(duty.replica):
                 continue
             self._parts[duty.replica, host] = Part(host, duty, at_s)
             # A queued heartbeat may tell of a stillness that ended long ago.
             if duty.phase == "down" or (duty.late and not self._roster.may_be_backlog(host, at_s)):
-                self._note_trouble(host, duty)
+                self._note_trouble(host, duty, (duty.step, duty.points), duty.waits_across)
                 is_news |= view.trains(duty.replica)
             elif host in self._troubled.get(duty.replica, ()):
                 self._forget_trouble(duty.replica, host)
                 is_news = True
             if duty.phase == "training" and duty.view > view.regroup:
-                first = self._state.topology.shard(duty.first_rank)
-                shards = range(first, first + len(duty.points))
-                self._entered_at_s.setdefault((duty.view, shards), at_s)
+                self._note_entry(duty.view, duty, at_s)
         return is_news
 
-    def _note_trouble(self, host: str, duty: Duty) -> None:
-        stand: _Stand = self._state.topology.shard(duty.first_rank), duty.step, duty.points
-        if duty.phase == "down" or any(late.doing == "suspended" for late in duty.late):
+    def take_alike(
+        self, hosts: list[str], spots: list[tuple[Spot | None, ...]], like: Heartbeat, at_s: float
+    ) -> bool:
+        """The same for many, which are in time. `spots` says where each one's late duties stand."""
+        view, standing, is_news = self._state.view, self._roster.beats.standing, False
+        self._changed.update(hosts)
+        waiting = self._waiting
+        (waiting.update if _go_on_waiting(like.duties) else waiting.difference_update)(hosts)
+        for index, shared in enumerate(like.duties):
+            enters = shared.phase == "training" and shared.view > view.regroup
+            if not (enters or shared.late or self._troubled):
+                continue
+            for host, ours in zip(hosts, spots, strict=True):
+                duty = standing[host].duties[index]
+                if duty.generation != view.generation(duty.replica):
+                    continue
+                if spot := ours[index]:
+                    if (duty.replica, host) not in self._parts:
+                        self._parts[duty.replica, host] = Part(host, duty, -inf)
+                    self._note_trouble(host, duty, spot, shared.waits_across)
+                    is_news = is_news or view.trains(duty.replica)
+                elif host in self._troubled.get(duty.replica, ()):
+                    self._forget_trouble(duty.replica, host)
+                    is_news = True
+                if enters:
+                    self._note_entry(shared.view, duty, at_s)
+        return is_news
+
+    def _note_entry(self, view: int, duty: Duty, at_s: float) -> None:
+        first = self._state.topology.shard(duty.first_rank)
+        self._entered_at_s.setdefault((view, range(first, first + len(duty.points))), at_s)
+
+    def _note_trouble(self, host: str, duty: Duty, spot: Spot, waits: bool) -> None:
+        stand: _Stand = self._state.topology.shard(duty.first_rank), *spot, waits
+        if duty.phase == "down" or "suspended" in [late.doing for late in duty.late]:
             stand = None
         hosts = self._troubled.setdefault(duty.replica, {})
         if host in hosts:
@@ -152,15 +192,46 @@ class Heard:
         return Troubles(self._troubled, self._trouble_of)
 
     def not_just_waiting(self, may_be_behind: Callable[[Part], bool]) -> set[int]:
-        """The replicas with a part that has failed, or that is late where twins may have passed."""
-        trains = self._state.view.trains
+        """The replicas with a part that has failed, or that is late where twins may have passed.
+
+        A wait across replicas counts only if it is the one replica's, so a few show that it is not.
+        """
+        state, trains = self._state, self._state.view.trains
+        most = max(CROWD_REPLICAS, state.job.dp * 2 // 3)  # the rest cannot outnumber so many
         return {
             replica
             for stand, keys in self._standing.items()
             if any(trains(replica) for replica, _ in keys)
-            if stand is None or may_be_behind(self._parts[next(iter(keys))])
-            for replica, _ in keys
+            if stand is None or (len(keys) <= most and may_be_behind(self._part(*next(iter(keys)))))
+            for replica in islice(
+                (replica for replica, _ in keys if trains(replica)),
+                MOST_OF_A_CROWD if stand and stand[3] else None,
+            )
         }
+
+    def longest_late_s(self) -> float:
+        """Going by the first to have been late at each point."""
+        firsts = (next(iter(keys)) for keys in self._standing.values())
+        parts = filter(None, (self._latest(*key) for key in firsts))
+        return max((late.for_s for part in parts for late in part.duty.late), default=0.0)
+
+    def all_wait_across(self, replicas: Iterable[int]) -> bool:
+        """Whether every part of theirs does, of those that are known."""
+        state, ours = self._state, set(replicas)
+        places = map(
+            state.places.__getitem__, filterfalse(self._waiting.__contains__, state.places)
+        )
+        parts = (
+            self.part_at(replica, place)
+            for place in places
+            for replica in ours.intersection(state.topology.replicas_at(place))
+        )
+        return all(part.duty.waits_across for part in parts if part)
+
+    def _part(self, replica: int, host: str) -> Part:
+        """Of one that is troubled. Its ages may be out of date."""
+        latest = self._latest(replica, host) if host in self._changed else None
+        return latest or self._parts[replica, host]
 
     def _trouble_of(self, replica: int) -> Trouble | None:
         if replica not in self._troubled or not self._state.view.trains(replica):
@@ -179,7 +250,8 @@ class Heard:
         if (replica, place) not in self._looked_up:
             host = self._state.view.holder(self._state.job, place)
             beat = self._roster.beats.standing.get(host)
-            has_only_aged = beat and beat.still and self._reach.is_heard(host)
+            has_only_aged = beat and beat.still and host not in self._changed
+            has_only_aged = has_only_aged and self._reach.is_heard(host)
             part = (
                 self._parts.get((replica, host)) if has_only_aged else self._latest(replica, host)
             )
@@ -217,11 +289,13 @@ class Heard:
         if not (beat and (beat.calm or beat.still) and beat.ledger == self._state.ledger):
             return part
         at_s = roster.heard_at_s(host)
-        if part and part.heard_at_s >= at_s:
+        if part and part.heard_at_s >= at_s and host not in self._changed:
             return part
-        current = replica, self._state.view.generation(replica)
-        duties = (d for d in roster.beats[host].duties if (d.replica, d.generation) == current)
-        return next((Part(host, duty, at_s) for duty in duties), part)
+        self._changed.discard(host)
+        for duty in roster.beats[host].duties:
+            if duty.generation == self._state.view.generation(duty.replica):
+                self._parts[duty.replica, host] = Part(host, duty, at_s)
+        return self._parts.get((replica, host))
 
     def _is_current(self, part: Part) -> bool:
         return part.duty.generation == self._state.view.generation(part.duty.replica)
@@ -237,3 +311,8 @@ class Heard:
         """Whether the job has since taken a step that needed this part, so that it has moved."""
         is_needed = part.duty.replica not in self._state.replicas.unproven
         return is_needed and self._roster.step > part.duty.step + 1
+
+
+def _go_on_waiting(duties: tuple[Duty, ...]) -> bool:
+    """With a rank that is late, a heartbeat that said otherwise would not pass as a repeat."""
+    return bool(duties) and all(duty.late and duty.waits_across for duty in duties)

@@ -27,6 +27,8 @@ class Twins:
     def __init__(self, state: JobState, heard: Heard) -> None:
         self._state, self._heard = state, heard
         self._shards: dict[int, _Shard] = {}
+        self._shared: dict[tuple[int, tuple[int, ...]], _Shard] = {}  # less their spots
+        self._parts: dict[int, list[tuple[Duty, int]]] = {}  # by the first shard of their hosts
         self._trails: dict[tuple[int, int, tuple[int, ...]], bool] = {}  # by shard, step and points
 
     @cached_property
@@ -48,14 +50,25 @@ class Twins:
 
     def _may_be_passed(self, duty: Duty) -> bool:
         """Not if all twins stand just where it does, which spares gathering each of its shards."""
-        topology, size = self._state.topology, self._state.job.ranks_per_host
-        if topology.width % size:  # a twin's ranks may be on other hosts
+        topology = self._state.topology
+        if topology.width % self._state.job.ranks_per_host:  # a twin's ranks may be on other hosts
             return True
-        shard = topology.shard(duty.first_rank)
-        parts = (
-            self._heard.part_at(r, topology.place(topology.rank(r, shard))) for r in self._sample
-        )
-        return any((p.duty.step, p.duty.points) != (duty.step, duty.points) for p in parts if p)
+        twins = self._twins(self._first_beside(topology.shard(duty.first_rank)))
+        return any((twin.step, twin.points) != (duty.step, duty.points) for twin, _ in twins)
+
+    def _first_beside(self, shard: int) -> int:
+        """Of the shards that share a host with this one in every replica."""
+        size = self._state.job.ranks_per_host
+        return shard if self._state.topology.width % size else shard - shard % size
+
+    def _twins(self, shard: int) -> list[tuple[Duty, int]]:
+        """Those that are known, each with its rank in this shard."""
+        if shard not in self._parts:
+            topology = self._state.topology
+            ranks = ((replica, topology.rank(replica, shard)) for replica in self._sample)
+            parts = ((self._heard.part_at(r, topology.place(rank)), rank) for r, rank in ranks)
+            self._parts[shard] = [(part.duty, rank) for part, rank in parts if part]
+        return self._parts[shard]
 
     def is_passed(self, part: Part, late: Late) -> bool:
         spots = self._shard(late.rank).spots
@@ -106,28 +119,31 @@ class Twins:
         return self._shards[number]
 
     def _gather(self, number: int) -> _Shard:
-        state, topology = self._state, self._state.topology
-        spots, replicas, usual_s = [], set(), 0.0
-        lulls_s: dict[Spot, float] = {}
-        for replica in self._sample:
-            rank = topology.rank(replica, number)
-            part = self._heard.part_at(replica, topology.place(rank))
-            if part is None or not _has_a_say(state, part.duty, rank):
-                continue
-            spots.append(_spot(part.duty, rank))
-            replicas.add(replica)
-            usual_s = max(usual_s, part.duty.usual_s)
-            for lull in part.duty.lulls:
-                key = lull.step, lull.point
-                lulls_s[key] = max(lull.lasted_s, lulls_s.get(key, 0.0))
-        return _Shard(sorted(spots), replicas, lulls_s, usual_s)
+        """A host's shards nearly always have the same twins, whose lulls are then read once."""
+        first = self._first_beside(number)
+        twins = [(duty, rank + number - first) for duty, rank in self._twins(first)]
+        twins = [(d, rank) for d, rank in twins if 0 <= rank - d.first_rank < len(d.points)]
+        key = first, tuple([duty.replica for duty, _ in twins])
+        if (shared := self._shared.get(key)) is None:
+            shared = self._shared[key] = _shared(
+                [d for d, _ in twins if _has_a_say(self._state, d)]
+            )
+        spots = [_spot(duty, rank) for duty, rank in twins if duty.replica in shared.replicas]
+        return shared._replace(spots=sorted(spots))
 
 
-def _has_a_say(state: JobState, duty: Duty, rank: int) -> bool:
+def _shared(duties: list[Duty]) -> _Shard:
+    lulls_s: dict[Spot, float] = {}
+    for lull in (lull for duty in duties for lull in duty.lulls):
+        key = lull.step, lull.point
+        lulls_s[key] = max(lull.lasted_s, lulls_s.get(key, 0.0))
+    usual_s = max([0.0, *(duty.usual_s for duty in duties)])
+    return _Shard([], {duty.replica for duty in duties}, lulls_s, usual_s)
+
+
+def _has_a_say(state: JobState, duty: Duty) -> bool:
     has_joined_late = duty.replica in state.replicas.unproven and state.view.under_way
-    is_listed = 0 <= rank - duty.first_rank < len(duty.points)
-    is_current = duty.view >= state.view.regroup
-    return is_listed and is_current and duty.phase != "down" and not has_joined_late
+    return duty.view >= state.view.regroup and duty.phase != "down" and not has_joined_late
 
 
 def _spot(duty: Duty, rank: int) -> Spot:
