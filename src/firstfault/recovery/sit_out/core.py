@@ -40,6 +40,7 @@ from firstfault.recovery.sit_out.limits import Limits, widened_s
 from firstfault.recovery.sit_out.twins import Twins
 from firstfault.recovery.state import JobState
 from firstfault.wire.messages import Duty, Heartbeat, Late
+from firstfault.wire.repeats import Spot
 
 LOOK_EVERY_S = 0.02  # at most, however many heartbeats bring news
 REST_S_PER_HOST, MAX_REST_S = 3e-5, 0.1  # with a late rank, since each brings news
@@ -85,6 +86,12 @@ class SitOuts:
                 is_news |= self._heard.take(other.host, other.duties, now_s - other.age_s)
         self._has_news |= is_news
         return is_news
+
+    def hear_alike(
+        self, hosts: list[str], spots: list[tuple[Spot | None, ...]], like: Heartbeat, now_s: float
+    ) -> None:
+        """Of hosts that have changed only as a crowd has. The roster has their heartbeats."""
+        self._has_news |= self._heard.take_alike(hosts, spots, like, now_s)
 
     def on_record(self, now_s: float) -> None:
         """The state has changed, so whatever was concluded from the last one is void."""
@@ -271,7 +278,7 @@ class SitOuts:
         if (member := next(late_ones, None)) is None:
             return False
         needed = (replica for replica in others if not self._stands_by(replica, member))
-        return all(part.duty.waits_across for replica in needed for part in heard.parts_of(replica))
+        return heard.all_wait_across(needed)
 
     def _stands_by(self, replica: int, member: Duty) -> bool:
         """Whether it is admitted, and waits for the step's end, so that nobody waits for it."""
@@ -303,7 +310,8 @@ class SitOuts:
     def _unformed(self, troubles: Mapping[int, Trouble]) -> dict[int, Cause]:
         """Joiners with which the group across replicas does not form, as it did a step ago."""
         state, topology, heard = self._state, self._state.topology, self._heard
-        joiners = list(filter(self._is_joining, sorted(self._joiners))) if troubles else []
+        is_long = self._joiners and 2 * heard.longest_late_s() >= self._limits.forming_s
+        joiners = list(filter(self._is_joining, sorted(self._joiners))) if is_long else []
         waits = [
             (part.duty, topology.shard(late.rank))
             for trouble in (troubles.values() if joiners else ())
@@ -344,6 +352,8 @@ class SitOuts:
 
     def _has_stopped(self, part: Part, late: Late) -> bool:
         limits, still_s = self._limits, self._heard.still_s(part, late)
+        if still_s < limits.stopped_s(late.needed_s or 0.0):  # its twins can only raise that
+            return False
         needed_s = max(self._twins.needed_s(part, late), self._twins.unmatched_s(part, late))
         if late.needed_s is None:
             if still_s < limits.warm_up_s:
