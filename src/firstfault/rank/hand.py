@@ -24,6 +24,16 @@ class Said(NamedTuple):
     counts: bool
 
 
+class Deal(NamedTuple):
+    """What all that twins have said adds up to. Each works out the same, or one does for all."""
+
+    changed: dict[int, Share]  # the shares that are to count, where those differ from what does
+    deals_homes: bool
+    again: tuple[int, ...]  # replicas that must begin again, whatever their shares
+    fits: bool  # so the shares can be summed
+    most: int  # the batches that any one replica has yet to compute
+
+
 class Hand(Struct):
     job: Job
     replica: int
@@ -35,9 +45,11 @@ class Hand(Struct):
     seated: seats.Seated = ()  # if the rest are shadows
     heard: dict[int, Share] = {}  # within this step
     is_dealt: bool = False  # likewise, another share or its principal's. It then shadows nobody
+    awaited_load: float = 0.0  # likewise, by how much a twin's further work outlasts its own
     first: tuple[int, int] = (-1, -1)  # the latest group, and its first step
     # What is to hold once the driver says so.
     dealt: Share = ()
+    most: int = 0
     is_to_count: bool = False
     is_to_deal_homes: bool = False
     is_to_begin_again: bool = False
@@ -52,7 +64,7 @@ class Hand(Struct):
 
     def open(self, step: int, total: int, members: tuple[int, ...], seated: seats.Seated) -> None:
         self.step, self.total, self.members, self.seated = step, total, members, seated
-        self.heard, self.is_dealt = {}, False
+        self.heard, self.is_dealt, self.awaited_load = {}, False, 0.0
         self.share = self.share_of(self.replica)
 
     def share_of(self, replica: int) -> Share:
@@ -90,31 +102,45 @@ class Hand(Struct):
         if not (own.counts or own.computed or self.heard):  # it was lent a share as that is now
             changed = []
         self.heard = self.heard | held
+        self.hear(deal := self.deal(said, doubt), own)
+        return deal.fits, [*changed, *deal.again]
+
+    def deal(self, said: Mapping[int, Said], doubt: Doubt) -> Deal:
+        held = {replica: each.computed for replica, each in said.items() if each.counts}
         sound = {replica: share for replica, share in held.items() if replica not in doubt.left_out}
         homes = doubt.deals_homes or any(each.deals_homes for each in said.values())
         dealt = dict.fromkeys(held, ()) | self._deal(sound, homes)
-        if (
-            dealt != held and self.seated
-        ):  # a shadow that begins again takes no longer than the rest
+        if dealt != held and self.seated:  # a shadow that begins again takes no longer than others
             free = (r for r, each in said.items() if each.computed and r not in held)
             wider = self._deal(dict.fromkeys(set(free) - doubt.left_out, ()) | sound, homes)
-            dealt |= {
-                replica: share for replica, share in wider.items() if share or replica in held
-            }
+            dealt |= {r: share for r, share in wider.items() if share or r in held}
         switching = [replica for replica, each in said.items() if each.deals_homes != homes]
-        again = [r for r in switching if not self._stands(said[r].computed, dealt.get(r))]
-        again = list(said) if doubt.anew > doubt.deals else again
-        self.dealt, self.is_to_deal_homes = dealt.get(self.replica, self.share), homes
-        self.is_to_begin_again = self.replica in again
-        self.is_to_count = self.replica in dealt and not own.counts
-        return dealt == held and not (switching or again), changed + again
+        again = {r for r in switching if not self._stands(said[r].computed, dealt.get(r))}
+        again = set(said) if doubt.anew > doubt.deals else again
+        changed = {replica: share for replica, share in dealt.items() if share != held.get(replica)}
+        to_do = (_to_do(said[r].computed, share, r in again) for r, share in dealt.items())
+        fits = not (changed or switching or again)
+        return Deal(changed, homes, tuple(sorted(again)), fits, max(to_do, default=0))
+
+    def hear(self, deal: Deal, own: Said) -> None:
+        self.dealt = deal.changed.get(self.replica, self.share)
+        self.is_to_deal_homes, self.is_to_begin_again = deal.deals_homes, self.replica in deal.again
+        self.is_to_count = self.replica in deal.changed and not own.counts
+        self.most = deal.most
 
     def take_dealt(self) -> Share | None:
         """The places that it has gained, or None if it must begin again."""
         before, self.share, self.deals_homes = self.share, self.dealt, self.is_to_deal_homes
         self.is_dealt |= self.share != before or self.is_to_count
+        to_do = _to_do(before, self.share, self.is_to_begin_again)
+        self.awaited_load = max(0.0, self.load_of(self.most) - self.load_of(to_do))
         is_kept = self.share[: len(before)] == before and not self.is_to_begin_again
         return self.share[len(before) :] if is_kept else None
+
+    def load_of(self, batches: int) -> float:
+        """How long a round of so many takes, beside a step with no standby and nobody away."""
+        bubble = self.job.pp - 1
+        return (batches + bubble) / (-(-self.total // self.job.seats) + bubble) if batches else 0.0
 
     def _deal(self, held: Mapping[int, Share], homes: bool) -> dict[int, Share]:
         if homes:
@@ -133,3 +159,8 @@ class Hand(Struct):
 
     def _principal(self, replica: int) -> int:
         return seats.principal(self.job, self.seated, replica, self.step)
+
+
+def _to_do(computed: Share, dealt: Share, begins_again: bool) -> int:
+    is_kept = dealt[: len(computed)] == computed and not begins_again
+    return len(dealt) - len(computed) * is_kept

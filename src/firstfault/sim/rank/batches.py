@@ -1,7 +1,7 @@
 """Which of a step's batches a simulated replica computes, and whether they count.
 
-`firstfault.rank.shares` and `firstfault.rank.seats` have the rules, for real ranks too. Without a
-global batch, a share is one number: that of the replica whose batch it is.
+It holds a real rank's `Hand`, but the root of a tree deals for all. Without a global batch, a share
+is one number: that of the replica whose batch it is.
 """
 
 from collections.abc import Container, Mapping
@@ -11,14 +11,17 @@ from typing import NamedTuple
 import msgspec
 
 from firstfault.job.spec import Job
-from firstfault.rank import seats, shares
+from firstfault.rank import seats
+from firstfault.rank.driver.doubt import Doubt
 from firstfault.rank.driver.effects import Reduce
+from firstfault.rank.hand import Deal, Hand, Said
 from firstfault.rank.seats import Seated
 from firstfault.rank.shares import Share
 
 encode = msgspec.msgpack.encode
 _SHARE = msgspec.msgpack.Decoder(Share)
 _SHARES = msgspec.msgpack.Decoder(dict[int, Share])
+_SAID, _DEAL = msgspec.msgpack.Decoder(Said), msgspec.msgpack.Decoder(Deal)
 
 _counted = lru_cache(maxsize=2)(seats.counted)  # the ranks of one process mostly ask the same
 _shadows = lru_cache(maxsize=2)(seats.shadows)
@@ -35,17 +38,15 @@ class Course(NamedTuple):
 class Batches:
     def __init__(self, job: Job, replica: int, microbatches: int) -> None:
         """`microbatches` is 0 unless the global batch is fixed."""
-        self._job, self._replica, self._usual = job, replica, microbatches
+        self._job, self._replica = job, replica
         self.total = microbatches * job.seats
+        self.hand = Hand(job, replica, self.total)
         self.is_plain = not (self.total or job.standby)  # each replica has its own batch, always
         seated = seats.first(job) if seats.matter(job, self.total) else ()
         self.course = Course(_everyone(job.dp), seated)
         self.share: Share = (replica,)  # what its gradient is of
         self._step, self._is_shadow = 0, False
         self.principal = -1  # of a shadow or a witness, for as long as their shares are the same
-        self._dealt: Share | None = None  # to take its place, once the driver says so
-        self._keeps = False  # its gradient counted when that was dealt
-        self._first = -1, -1  # the latest group, and its first step
         self._lent: dict[int, Share] = {}
 
     def dump(self) -> bytes:
@@ -61,13 +62,10 @@ class Batches:
             of = seats.principal(job, seated, of, step)
         elif (is_new or self.total) and of not in members:
             of = members[0]
-        if not self.total:
-            self.share = (of,)
-        elif seated:
-            self.share = seats.opening(seated, job.seats, self.total)[of]
-        else:
-            self.share = shares.opening(members, job.dp, self.total)[of]
-        self._step, self._is_shadow, self._dealt = step, of != self._replica, None
+        if self.total:
+            self.hand.open(step, self.total, members, seated)
+        self.share = self.hand.share_of(of) if self.total else (of,)
+        self._step, self._is_shadow = step, of != self._replica
         self.principal = of if self._is_shadow else -1
 
     @property
@@ -79,9 +77,7 @@ class Batches:
         self.share, self._is_shadow = () if self.total else (self._replica,), False
 
     def load_of(self, share: Share) -> float:
-        """How long a round of it takes, beside a step with no standby and nobody away."""
-        bubble = self._job.pp - 1
-        return (len(share) + bubble) / (self._usual + bubble) if self.total and share else 1.0
+        return self.hand.load_of(len(share)) if self.total and share else 1.0
 
     def holds_the_odd_one(self, share: Share) -> bool:
         """The batch of this step that a `bad_batch` fault spoils."""
@@ -129,37 +125,30 @@ class Batches:
     # Dealing anew, within a step.
 
     def is_due(self, order: Reduce) -> bool:
-        """In a group's later steps, the opening shares are right."""
-        if self._first[0] != order.group:
-            self._first = order.group, order.step
-        return bool(self.total) and (self._first[1] == order.step or bool(order.doubt.left_out))
+        return bool(self.total) and self.hand.is_due(order)
 
-    def say(self, present: tuple[int, ...]) -> bytes:
-        return encode(self.share if self.counts(present) else ())
+    def say(self, present: tuple[int, ...]) -> Said:
+        """A witness is dealt nothing, unless no other replica is left."""
+        is_witness = self.is_witness and not set(self.course.members).isdisjoint(present)
+        return self.hand.say(is_witness, self.shadows(present))
 
-    def deal(self, said: Mapping[int, bytes], left_out: frozenset[int]) -> bytes:
-        """The shares that change. The root of a tree works it out for all."""
-        held = {replica: _SHARE.decode(data) for replica, data in said.items()}
-        sound = {replica: share for replica, share in held.items() if replica not in left_out}
-        dealt = dict.fromkeys(held, ()) | shares.deal(sound, self.total)
-        return encode({r: share for r, share in dealt.items() if share != held[r]})
+    def deal(self, said: Mapping[int, bytes], doubt: Doubt) -> bytes:
+        return encode(self.hand.deal({r: _SAID.decode(data) for r, data in said.items()}, doubt))
 
-    def hear(self, deal: bytes, present: tuple[int, ...]) -> list[int]:
-        """Returns the replicas whose shares change."""
-        changes = _SHARES.decode(deal)
-        self._dealt = changes.get(self._replica)
-        self._keeps = bool(self._dealt) and self.counts(present)
-        self.principal = -1 if self.principal in changes else self.principal
-        return list(changes)
+    def hear(self, data: bytes, own: Said) -> Deal:
+        self.hand.hear(deal := _DEAL.decode(data), own)
+        self.principal = -1 if self.principal in deal.changed else self.principal
+        return deal
 
     def take_dealt(self) -> tuple[Share, bool] | None:
         """What it must now compute, and whether that adds to its gradient or replaces it."""
-        before, dealt, self._dealt = self.share, self._dealt, None
-        if dealt is None:
+        hand, before = self.hand, self.hand.share
+        gained = hand.take_dealt()
+        if hand.share == before and not hand.is_to_count:
             return None
-        self.share, self._is_shadow = dealt, False
-        adds = self._keeps and dealt[: len(before)] == before
-        return dealt[len(before) :] if adds else dealt, adds
+        adds = gained is not None and self.share == before
+        self.share, self._is_shadow = hand.share, False
+        return hand.share[len(before) :] if adds else hand.share, adds
 
     # Repeating a twin's batches.
 

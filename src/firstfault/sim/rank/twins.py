@@ -145,12 +145,11 @@ class Twins:
         self, asked: effects.Reduce, present: tuple[int, ...]
     ) -> Generator[float, None, bool]:
         batches, checks = self._process.batches, self._process.checks
-        deal = partial(batches.deal, left_out=asked.doubt.left_out)
-        dealt = yield from self._exchange(asked, batches.say(present), deal)
-        changed = batches.hear(dealt, present)
+        own, conclude = batches.say(present), partial(batches.deal, doubt=asked.doubt)
+        deal = batches.hear((yield from self._exchange(asked, encode(own), conclude)), own)
         if checks:  # in a new group, any twin may have another share than it had
-            checks.forget(changed if asked.doubt.repeats else range(self._process.job.dp))
-        return not changed
+            checks.forget(deal.changed if asked.doubt.repeats else range(self._process.job.dp))
+        return deal.fits
 
     def _exchange(
         self,
