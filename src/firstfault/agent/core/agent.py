@@ -418,6 +418,7 @@ class Agent:
         timing = job.timing if job else self._settings.timing
         self._job, self._pulse.period_s = job, timing.heartbeat_s
         self._ports.job, self._handshaker.timing = job, timing
+        self._handshaker.is_hurried = bool(job and job.standby)
         self._reporter.set_job(job)
         self._vitals.set_job(job or Job(hosts=()))
         self._triage.hosts = job.hosts if job else ()

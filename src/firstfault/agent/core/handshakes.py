@@ -18,6 +18,8 @@ from firstfault.job.spec import Timing
 
 MISSES = 6
 HANDSHAKES_PER_PING = 4  # while it is in doubt; so `MISSES` take 0.75 s at real timings
+# In a job with a standby, where a replica that sits out in vain costs little, they take 0.375 s.
+HURRIED_GAP_S = 1 / 16
 
 
 @dataclass
@@ -36,7 +38,7 @@ class Handshaker:
     def __init__(self, out: list[Effect]) -> None:
         self._out = out
         self._targets: dict[str, _Target] = {}
-        self.timing = Timing()
+        self.timing, self.is_hurried = Timing(), False
         self.wake_at = inf
         self.unanswered: tuple[str, ...] = ()
 
@@ -67,16 +69,15 @@ class Handshaker:
 
     def tick(self, now_s: float) -> None:
         timing = self.timing
+        gap_s = timing.ping_s / HANDSHAKES_PER_PING
+        gap_s = min(gap_s, timing.slack * HURRIED_GAP_S) if self.is_hurried else gap_s
         for host, target in list(self._targets.items()):
             if now_s >= target.asked_at_s + 2 * timing.settle_s:
                 del self._targets[host]
             elif now_s >= target.handshake_at_s:
                 self._out.append(Handshake(host))
                 target.sent += 1
-                is_in_doubt = target.sent <= MISSES
-                target.handshake_at_s = now_s + timing.ping_s / (
-                    HANDSHAKES_PER_PING if is_in_doubt else 1
-                )
+                target.handshake_at_s = now_s + (gap_s if target.sent <= MISSES else timing.ping_s)
         self._conclude()
 
     def _conclude(self) -> None:
