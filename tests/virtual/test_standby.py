@@ -4,6 +4,7 @@ from itertools import pairwise
 
 import pytest
 
+from firstfault.agent.core.stillness import Stillness
 from firstfault.config.loading import ConfigError
 from firstfault.rank import seats, shares
 from firstfault.sim.checker.run import Run
@@ -49,6 +50,26 @@ def test_without_a_standby_a_global_batch_makes_each_step_longer_while_a_replica
     # A round of m takes (m + 1) / 4 of the passes. The three lost ones are one more each.
     assert lengths_s(outcome)[1:5] == [10.0, 14.9, 12.4, 12.4]
     assert set(outcome.step_batches) == {12} and lengths_s(outcome)[-1] == 10.0
+
+
+def test_the_wait_for_a_lost_share_is_reported_as_no_stall(monkeypatch):
+    stalled, look = set(), Stillness.look
+
+    def watched(self, now_s):
+        report = look(self, now_s)
+        stalled.update(each.replica for each in self._supervisor.current if each.stall)
+        return report
+
+    monkeypatch.setattr(Stillness, "look", watched)
+    job = JOB | {"pp": 4, "microbatches": 2, "standby": 1, "spares": 8}
+    outcome = play(fault("gpu_fatal", "h5", at_s=33.0), job=job, duration_s=52).outcome
+    assert max(lengths_s(outcome)) > 17 and stalled == {1}
+
+
+@pytest.mark.parametrize(("kind", "most_s"), [("nic_down", 1.3), ("host_crash", 1.7)])
+def test_a_host_that_goes_as_the_step_ends_costs_a_regroup_and_little_more(kind, most_s):
+    outcome = play(fault(kind, "h1", at_s=29.9), job=JOB | {"standby": 1}, duration_s=45).outcome
+    assert 10.9 < max(lengths_s(outcome)) <= 10 + most_s
 
 
 def test_a_standby_that_shares_makes_steps_shorter_until_it_is_needed():

@@ -57,3 +57,5 @@ class Progress(Struct, frozen=True, array_like=True, gc=False):
     passed_over: PassedOver | None = None  # the latest
     stands_by: bool = False  # its replica has no seat, so the next step loses nothing without it
     keeps_batch: bool = False  # its loop has a global batch, so an absence makes steps longer
+    # Twins are known to have this much more to compute before its wait can end, in steps' passes.
+    awaited_load: float = 0.0

@@ -6,7 +6,7 @@ operations. A round is a step, or a step's time where steps are not known. The u
 median round's, so a rare evaluation or checkpoint does not raise it, and a lasting change does.
 
 A rare pause is remembered with the point at which it came. A twin that is still at that same point
-is then known to need as long.
+is then known to need as long. And a rank may say that it waits for twins that have been dealt more.
 """
 
 from collections import deque
@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from firstfault.evidence.positions import Pause
 from firstfault.job import channels
-from firstfault.job.spec import STOPPED_FACTOR, Job
+from firstfault.job.spec import OVERDUE_FACTOR, STOPPED_FACTOR, Job
 from firstfault.rank.progress import Progress
 from firstfault.recovery.sit_out.limits import widened_s
 
@@ -33,6 +33,7 @@ class Rhythm:
         self._rounds: deque[dict[str, float]] = deque(maxlen=ROUNDS)
         self._longest_s: dict[str, float] = {}  # in the round that is open
         self._round_began_s = now_s
+        self._lengths_s: deque[float] = deque(maxlen=ROUNDS)
         self._is_whole = at.state != "running"  # an agent may take a rank over in mid-step
         self._usual_s: dict[str, float] = {}
         self._needed_s: dict[str, float] = {}
@@ -44,8 +45,8 @@ class Rhythm:
             return 0.0
         guess_s = self._timing.guessed_still_s
         if not self._rounds:
-            return 0.0 if at.pending else guess_s
-        usual_s = self._usual_s.get(kind_of(at), 0.0)
+            return self._awaited_s(at) if at.pending else guess_s
+        usual_s = max(self._usual_s.get(kind_of(at), 0.0), self._awaited_s(at))
         # One round may have held a fault's stall, so more than the guess needs a second.
         return usual_s if len(self._rounds) > 1 else min(usual_s, guess_s)
 
@@ -53,7 +54,7 @@ class Rhythm:
         """The longest such stillness in its latest rounds, pauses aside. None before a round."""
         if at.state != "running" or not self._rounds:
             return None
-        return self._needed_s.get(kind_of(at), 0.0)
+        return max(self._needed_s.get(kind_of(at), 0.0), self._awaited_s(at))
 
     def may_need_s(self, at: Progress) -> float | None:
         needed_s = self.needed_s(at)
@@ -94,12 +95,20 @@ class Rhythm:
         if self._longest_s and self._ends_round(before, after):
             if self._is_whole:
                 self._rounds.append(self._longest_s)
+                self._lengths_s.append(after.moved_at_s - self._round_began_s)
             self._longest_s, self._is_whole = {}, True
             self._usual_s = {
                 kind: median_low([each.get(kind, 0.0) for each in self._rounds])
                 for kind in set[str]().union(*self._rounds)
             }
             self._needed_s = {kind: self._longest_but_pauses_s(kind) for kind in self._usual_s}
+
+    def _awaited_s(self, at: Progress) -> float:
+        """Never so long that it puts off a verdict."""
+        if not (at.awaited_load and at.pending):
+            return 0.0
+        step_s = median_low(self._lengths_s or [self._timing.step_s])
+        return min(at.awaited_load * step_s, self._timing.stall_limit_s / OVERDUE_FACTOR)
 
     def _remember(self, pause: Pause, end_s: float) -> None:
         """With no room, it forgets the shortest of those that have expired, or else of all.
