@@ -39,6 +39,8 @@ _PLAIN = {
     __name__: {"_sparse", "_distributed"},
 }
 
+_COMMON = frozenset([torch.Tensor, torch.nn.Parameter, type(None)])
+
 MeshKey = tuple[object, ...]
 
 
@@ -77,7 +79,7 @@ def leaves(tree: object, path: str = "") -> Iterator[tuple[str, Any]]:
 
 def local(tensor: torch.Tensor) -> torch.Tensor:
     """The part of a tensor that this rank holds."""
-    return tensor._local_tensor if _is_d(tensor) else tensor
+    return tensor if type(tensor) in _COMMON or not _is_d(tensor) else tensor._local_tensor
 
 
 def place_gradient(parameter: torch.Tensor) -> None:
@@ -192,6 +194,8 @@ def _distributed(mesh: Any, part: torch.Tensor, placements: Any, shape: Any, str
 
 def _is_d(value: object) -> bool:
     """Whether it is a DTensor, which takes a second to import, so only the script does that."""
+    if type(value) in _COMMON:  # a step asks a dozen times about each tensor
+        return False
     kind = getattr(sys.modules.get("torch.distributed.tensor"), "DTensor", None)
     return kind is not None and isinstance(value, kind)
 

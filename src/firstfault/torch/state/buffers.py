@@ -19,6 +19,7 @@ from torch.nn import Module
 from firstfault.torch import skeleton
 from firstfault.torch.state import digests
 from firstfault.torch.state.given import is_writable
+from firstfault.torch.state.walks import Walk
 
 Values = Mapping[str, torch.Tensor | None]
 
@@ -87,8 +88,8 @@ class _Copy(NamedTuple):
 
 
 class Buffers:
-    def __init__(self, modules: Sequence[Module]) -> None:
-        self._modules = modules
+    def __init__(self, walk: Walk) -> None:
+        self._walk = walk
         self.changing: dict[str, None] = {}  # those in no `state_dict` that are state
         self.growing: set[str] = set()  # those whose shapes the passes change again and again
         self._constants: dict[str, _Copy] = {}  # in host memory, since they were first seen
@@ -225,13 +226,10 @@ class Buffers:
 
     def _slots(self) -> dict[str, _Slot]:
         slots = {}
-        for place, root in enumerate(self._modules):
-            paths: dict[str, tuple[Module, ...]] = {}
-            for prefix, module in root.named_modules():
-                path = paths[prefix] = (*paths.get(prefix.rpartition(".")[0], ()), module)
-                for name in sorted(module._buffers.keys()):  # TorchScript's is no dict
-                    if (slot := _Slot(path, name)).held is None or skeleton.is_dense(slot.part):
-                        slots[f"{place}.{prefix}.{name}"] = slot
+        for prefix, path in self._walk.with_buffers():
+            for name in sorted(path[-1]._buffers.keys()):  # TorchScript's is no dict
+                if (slot := _Slot(path, name)).held is None or skeleton.is_dense(slot.part):
+                    slots[f"{prefix}.{name}"] = slot
         return slots
 
 

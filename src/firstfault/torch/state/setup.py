@@ -325,7 +325,7 @@ def _was_not_chosen(scheduler: LRScheduler, tracked: set[int]) -> bool:
 
 
 def parameters_of(optimizer: Optimizer) -> Iterator[torch.Tensor]:
-    return (each for group in _groups(optimizer) for each in group["params"])
+    return chain.from_iterable(group["params"] for group in _groups(optimizer))
 
 
 def _groups(optimizer: Optimizer) -> list[dict[str, Any]]:
