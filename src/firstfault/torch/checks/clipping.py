@@ -13,6 +13,8 @@ gradients are noted as the backward pass leaves them, and read again at `reduce(
 Clipping that does not bite changes nothing, so training is right until it is noticed.
 """
 
+import math
+from collections import Counter
 from collections.abc import Sequence
 
 import torch
@@ -72,16 +74,13 @@ class Probes:
     def change(self) -> Change:
         factors: dict[int, tuple[float, float]] | None = {}
         changed, nonzero = [], {}
-        for parameter, before in self._noted.items():
-            if (after := self._sample(parameter)) is None:
-                continue
-            epsilon, pair = (
-                torch.finfo(before.dtype).eps,
-                (before.cpu().double(), after.cpu().double()),
-            )
+        now = {each: after for each in self._noted if (after := self._sample(each)) is not None}
+        values = _on_host([*map(self._noted.__getitem__, now), *now.values()])
+        for parameter, pair in zip(now, zip(values, values[len(now) :], strict=False), strict=True):
+            (before, after), epsilon = pair, torch.finfo(self._noted[parameter].dtype).eps
             self._is_touched |= parameter.grad._version != self._versions[parameter]
             if torch.equal(before, after):
-                factor = (1.0, ROUNDINGS * epsilon / _spread(pair[0])) if before.any() else None
+                factor = (1.0, ROUNDINGS * epsilon / _spread(before)) if before.any() else None
             elif before.isfinite().all() and after.isfinite().all():
                 changed.append(pair)
                 if (factor := _factor(*pair, epsilon)) is None:
@@ -91,7 +90,7 @@ class Probes:
             shows = self._trusts_small_tensors or len(before) >= FEWEST_TO_SHOW_SCALING
             if factors is not None and factor is not None and shows:
                 factors[self._indices[parameter]] = factor
-                places = pair[0].nonzero().flatten().tolist()
+                places = (place for place, value in enumerate(before.tolist()) if value)
                 nonzero[self._indices[parameter]] = sum(1 << place for place in places)
         peaks = {key: pair for each in self._peaks for key, pair in self._changed(each).items()}
         pairs = (
@@ -162,6 +161,15 @@ def _shrunk(pairs: dict[tuple[int, int], tuple[float, float]]) -> dict[tuple[int
     return shares if sum(each < 1 for each in shares.values()) >= FEWEST_TO_SHOW_SHRINKING else {}
 
 
+def _on_host(samples: Sequence[torch.Tensor]) -> Sequence[torch.Tensor]:
+    """In double precision. It waits once for a device, and not once for each."""
+    if not samples:
+        return []
+    together = torch.cat([each.to(samples[0].device, torch.double) for each in samples])
+    pieces: Sequence[torch.Tensor] = together.cpu().split([each.numel() for each in samples])
+    return pieces
+
+
 def _peaks_of(gradient: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:
     """The places and values of its largest elements, but for a few at its end."""
     flat = gradient.reshape(-1)
@@ -186,9 +194,10 @@ def _factor(
 
 def _spread(values: torch.Tensor) -> float:
     """By how much a fit shrinks the error of rounding, which differs from value to value."""
-    sizes, counts = (values / values.abs().max()).abs().unique(return_counts=True)
-    weights = counts * sizes.square()
-    return float(weights.sum() / weights.norm())
+    sizes = Counter(map(abs, values.tolist()))
+    peak = max(sizes) or math.nan
+    weights = [count * (size / peak) ** 2 for size, count in sizes.items()]
+    return sum(weights) / math.hypot(*weights)
 
 
 def _is_clamped(changed: list[tuple[torch.Tensor, torch.Tensor]]) -> bool:

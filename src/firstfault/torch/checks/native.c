@@ -8,6 +8,8 @@
 enum { HASH = 1, COPY = 2, MEASURE = 4 };
 /* A tile has ROWS rows, and is worked on in strips. LINE, STRIP and TILE count elements. */
 enum { ROWS = 4, LINE = 16, STRIP = ROWS * LINE, TILE = ROWS * WIDTH };
+enum { SIGNS = 4, EACH = 16 }; /* a sketch has EACH sums for each of a row's signs */
+typedef struct { uint64_t source, target, start, end, place, first_sign, hash; } piece;
 typedef uint64_t __attribute__((may_alias, aligned(4))) word;
 typedef uint32_t __attribute__((may_alias)) bits;
 
@@ -66,8 +68,9 @@ INLINE void over_tile(int work, const float *restrict tile, float *restrict targ
 }
 
 /* Works on the elements from `start`, which begins a row, to `end`. Returns their hash. */
-uint64_t over_piece(int work, const float *source, float *target, int64_t start, int64_t end,
-                    float share, const float *signs, int64_t apart, float *found) {
+static uint64_t over_piece(int work, const float *source, float *target, int64_t start,
+                           int64_t end, float share, const float *signs, int64_t apart,
+                           float *found) {
     uint64_t hashes[STRIP / 2] = {0}, total = 0;
     int64_t at = start;
     for (; at + TILE <= end; at += TILE, signs += ROWS)
@@ -83,4 +86,35 @@ uint64_t over_piece(int work, const float *source, float *target, int64_t start,
     }
     for (int each = 0; each < STRIP / 2; each++) total += hashes[each];
     return total;
+}
+
+/* Turns a piece's columns into its squares, its peak and its sketch. */
+static void fold(const float *found, const float *column_signs, double *folded) {
+    double squares = 0;
+    uint32_t peak = 0;
+#pragma omp simd reduction(+ : squares) reduction(max : peak)
+    for (int column = 0; column < WIDTH; column++) {
+        uint32_t magnitude = ((const bits *)found)[5 * WIDTH + column];
+        squares += found[4 * WIDTH + column];
+        peak = magnitude > peak ? magnitude : peak;
+    }
+    float largest;
+    memcpy(&largest, &peak, sizeof largest);
+    folded[0] = squares, folded[1] = largest;
+    for (int which = 0; which < SIGNS; which++)
+        for (int at = which * WIDTH; at < (which + 1) * WIDTH; at += EACH)
+            for (int each = 0; each < EACH; each++)
+                folded[2 + which * EACH + each] += found[at + each] * column_signs[at + each];
+}
+
+/* Sets each piece's hash. If they are measured, `folded` has a row of zeros for each. */
+void over_pieces(int work, piece *pieces, int64_t count, float share, const float *row_signs,
+                 int64_t apart, const float *column_signs, double *folded) {
+    _Alignas(64) float found[(SIGNS + 2) * WIDTH];
+    for (piece *own = pieces; own < pieces + count; own++, folded += 2 + SIGNS * EACH) {
+        if (work & MEASURE) memset(found, 0, sizeof found);
+        own->hash = over_piece(work, (const float *)own->source, (float *)own->target, own->start,
+                               own->end, share, row_signs + own->first_sign, apart, found);
+        if (work & MEASURE) fold(found, column_signs + own->place * SIGNS * WIDTH, folded);
+    }
 }

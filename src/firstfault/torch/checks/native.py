@@ -8,6 +8,7 @@ import subprocess
 import tempfile
 from collections.abc import Mapping
 from functools import cache
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -22,6 +23,8 @@ from firstfault.torch.state import threads
 HASH, COPY, MEASURE = 1, 2, 4
 PIECE = 4096 * WIDTH  # elements, for one thread
 BUILD_S = 60
+_START, _END, _HASH = 2, 3, 6  # among the fields of the C file's `piece`
+_ELEMENT_BYTES = 4
 _HOST = torch.device("cpu")
 _FAST = "-O3", "-march=native", "-fopenmp-simd"
 # Compilers keep to half the width unless they are told.
@@ -36,40 +39,33 @@ def run(
     places: int,
 ) -> tuple[Array, list[bytes]]:
     """For each part, its norm, peak and sketch, and its hash. Either holds only if asked for."""
-    pieces = [(at, start) for at, part in parts.items() for start in range(0, part.numel(), PIECE)]
-    found = np.zeros((len(pieces) if work & MEASURE else 1, ROW_SIGNS + 2, WIDTH), np.float32)
-    over_piece, address, row_signs = _library().over_piece, found.ctypes.data, signs.of_rows(_HOST)
+    lengths = {place: part.numel() for place, part in parts.items()}
+    pieces = [
+        (parts[at].data_ptr(), targets[at].data_ptr() if targets else 0, start,
+         min(start + PIECE, length), at, (at * STRIDE + start // WIDTH) % PERIOD, 0)
+        for at, length in lengths.items() for start in range(0, length, PIECE)
+    ]  # fmt: skip
+    table, found = np.array(pieces, np.uint64), np.zeros((len(pieces), 2 + SUMS))
+    over_pieces, row_signs = _library().over_pieces, signs.of_rows(_HOST)
+    column_signs = signs.of_columns(places, _HOST) if work & MEASURE else row_signs
+    known = share, row_signs.data_ptr(), row_signs.stride(0), column_signs.data_ptr()
 
-    def over(number: int) -> int:
-        place, start = pieces[number]
-        part, first = parts[place], (place * STRIDE + start // WIDTH) % PERIOD
-        hashed: int = over_piece(
-            work, part.data_ptr(), targets[place].data_ptr() if targets else None,
-            start, min(start + PIECE, part.numel()), share,
-            row_signs.data_ptr() + first * row_signs.element_size(), row_signs.stride(0),
-            address + number * found.strides[0] if work & MEASURE else None,
-        )  # fmt: skip
-        return hashed
+    def over(run: tuple[int, int]) -> None:
+        own = slice(*run)
+        over_pieces(work, table[own].ctypes.data, run[1] - run[0], *known, found[own].ctypes.data)
 
-    size_bytes = sum(part.nbytes for part in parts.values())
-    hashed = np.array(threads.over_memory(over, range(len(pieces)), size_bytes), np.uint64)
-    firsts = [number for number, (_, start) in enumerate(pieces) if not start]
-    hashes = [each.to_bytes(8) for each in np.add.reduceat(hashed, firsts).tolist()]
+    # Small tensors share a call, since one costs as much as reading 100 kB.
+    ends = np.cumsum(table[:, _END] - table[:, _START])
+    runs = np.unique((ends - 1) // PIECE, return_index=True)[1].tolist()
+    threads.over_memory(over, [*pairwise([*runs, len(pieces)])], int(ends[-1]) * _ELEMENT_BYTES)
+    firsts = np.flatnonzero(table[:, _START] == 0)
+    hashes = [each.to_bytes(8) for each in np.add.reduceat(table[:, _HASH], firsts).tolist()]
     if not work & MEASURE:
         return np.empty(0), hashes
     with np.errstate(all="ignore"):
-        columns = _column_signs(places)[[place for place, _ in pieces]]
-        sums = (found[:, :ROW_SIGNS] * columns).reshape(
-            len(pieces), ROW_SIGNS, -1, SUMS // ROW_SIGNS
-        )
-        sketch = np.add.reduceat(sums.sum(2), firsts).reshape(-1, SUMS) / ROW_SIGNS**0.5
-        norms = np.sqrt(np.add.reduceat(found[:, -2].sum(1, dtype=float), firsts))
-        peaks = np.maximum.reduceat(found[:, -1].max(1), firsts)
-        return np.column_stack([norms, peaks, sketch]).astype(np.float32), hashes
-
-
-def _column_signs(places: int) -> Array:
-    return np.asarray(signs.of_columns(places, _HOST).numpy())
+        totals, peaks = np.add.reduceat(found, firsts), np.maximum.reduceat(found[:, 1], firsts)
+        rows = np.sqrt(totals[:, 0]), peaks, totals[:, 2:] / ROW_SIGNS**0.5
+        return np.column_stack(rows).astype(np.float32), hashes
 
 
 @cache
@@ -82,8 +78,8 @@ def _library() -> Any:
         subprocess.run(command, check=True, capture_output=True, timeout=BUILD_S)
         library = ctypes.CDLL(files[-1])
     address, number = ctypes.c_void_p, ctypes.c_int64
-    library.over_piece.restype = ctypes.c_uint64
-    library.over_piece.argtypes = (
-        ctypes.c_int, address, address, number, number, ctypes.c_float, address, number, address,
+    library.over_pieces.restype = None
+    library.over_pieces.argtypes = (
+        ctypes.c_int, address, number, ctypes.c_float, address, number, address, address,
     )  # fmt: skip
     return library
