@@ -17,7 +17,7 @@ from firstfault.torch.transport.groups import Needs  # noqa: E402
 from tests.pytorch import stand_in_nccl  # noqa: E402
 
 CHILD = """
-import os, sys, threading
+import atexit, os, sys, threading
 from firstfault.evidence.logs.classify import classify  # noqa: E402
 from firstfault.torch.transport import proof
 from tests.pytorch import stand_in_nccl as nccl
@@ -80,12 +80,18 @@ def test_if_one_fails_all_use_host_memory_and_say_why_once(form, why):
     assert classify(f"firstfault: {said[0]}").role == "benign"
 
 
+@pytest.mark.parametrize("ending", ["os.abort", "os._exit, 0"])
+def test_a_child_that_sums_rightly_and_fails_as_it_exits_has_not_passed(form, ending):
+    assert form(proofs(2, said := []), f"atexit.register({ending})") == ["Trees"] * 2
+    assert said[0].endswith("its process crashed")
+
+
 def test_an_abort_that_hangs_is_killed_with_its_process(form, monkeypatch, tmp_path):
     """The time is up as soon as the abort has been entered."""
     entered, plain = tmp_path / "entered", proof._next_word
 
-    def next_word(line, end_s):
-        return plain(line, 0.0 if entered.exists() else end_s)
+    def next_word(line, child, end_s):
+        return plain(line, child, 0.0 if entered.exists() else end_s)
 
     monkeypatch.setattr(proof, "_next_word", next_word)
     twins = proofs(2, said := [])

@@ -2,8 +2,9 @@
 
 A survivor must be able to abort a communicator and form another. Where that hangs, no thread can be
 got back, so each twin first tries it in a child process, which can be killed. The children form a
-group, sum known values, abort a sum that one of them never enters, and form and sum again. Their
-ranks pass their cards on. A process that joins later takes its twins' word, and holds nobody up.
+group, sum known values, abort a sum that one of them never enters, form and sum again, and exit as
+a rank does, where NCCL has crashed before. Their ranks pass their cards on. A process that joins
+later takes its twins' word, and holds nobody up.
 """
 
 import os
@@ -27,6 +28,7 @@ COMMAND = sys.executable, "-m", __spec__.name
 LOOK_S = 0.5  # between twins' words, so that none waits long for a child whose peer has failed
 VALUES = 1 << 22  # enough for NCCL to choose as it does for gradients
 _CARD, _PASSED, _FAILED = b"#", b"+", b"-"  # how a child's words begin, in this order
+_PASSED_STATUS = 77  # of a child, and of nothing that merely ends early
 
 
 class _WrongSum(Exception):
@@ -69,7 +71,7 @@ class Proof:
         end_s, own = time.monotonic() + LIMIT_S, b""
         try:
             while True:
-                own = own or _next_word(line, end_s)
+                own = own or _next_word(line, child, end_s)
                 if self._child is not child:
                     raise RuntimeError("the group was given up while NCCL was tried")
                 last = max(words := trees.exchange(own))
@@ -91,13 +93,15 @@ def _best(outcomes: list[bytes]) -> bytes:
     return min(filter(None, outcomes), default=b"")
 
 
-def _next_word(line: Connection, end_s: float) -> bytes:
+def _next_word(line: Connection, child: subprocess.Popen[bytes], end_s: float) -> bytes:
     """Empty while the child is at work."""
     try:
         if line.poll(LOOK_S):
             return line.recv_bytes()
     except (EOFError, OSError):
-        return _FAILED + b"its process crashed"
+        with suppress(subprocess.TimeoutExpired):
+            has_passed = child.wait(LOOK_S) == _PASSED_STATUS
+            return _PASSED if has_passed else _FAILED + b"its process crashed"
     is_late = time.monotonic() > end_s
     return _FAILED + f"it did not end in {LIMIT_S} s".encode() if is_late else b""
 
@@ -121,7 +125,9 @@ def prove(host: str, exchange: Exchange, index: int, size: int, device: torch.de
     with suppress(RuntimeError):
         wait()
     first.close()
-    form_and_sum()
+    second = form_and_sum()
+    second.abort()
+    second.close()
 
 
 def main() -> None:
@@ -134,15 +140,15 @@ def main() -> None:
         return list(line.recv())
 
     try:
-        try:
-            prove(host, exchange, int(index), int(size), torch.device(device))
-            line.send_bytes(_PASSED)
-        except _WrongSum:
-            line.send_bytes(_FAILED + b"a sum of known values came out wrong")
-        except Exception:  # whose words, in the first twin's log, would read as that host's fault
-            line.send_bytes(_FAILED + b"it raised an error, which reduce_over='nccl' would show")
-    finally:
-        os._exit(0)  # a communicator's destructor may wait for its peers
+        prove(host, exchange, int(index), int(size), torch.device(device))
+        sys.exit(_PASSED_STATUS)
+    except _WrongSum:
+        why = b"a sum of known values came out wrong"
+    except Exception:  # whose words, in the first twin's log, would read as that host's fault
+        why = b"it raised an error, which reduce_over='nccl' would show"
+    with suppress(OSError):
+        line.send_bytes(_FAILED + why)
+    os._exit(0)  # a communicator's destructor may wait for its peers
 
 
 if __name__ == "__main__":
