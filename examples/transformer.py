@@ -86,7 +86,7 @@ def main():
     parser.add_argument("--checkpoints", required=True, help="a folder that all hosts reach")
     parser.add_argument("--steps", type=int, default=200)
     parser.add_argument("--pause", type=float, default=0.1, help="seconds to idle in each step")
-    parser.add_argument("--reduce-over", choices=["auto", "nccl", "host"], default="host")
+    parser.add_argument("--reduce-over", choices=["auto", "nccl", "host"], default="auto")
     options = parser.parse_args()
     torch.set_num_threads(1)
     device = torch.device("cpu")

@@ -72,7 +72,7 @@ import sys, torch, firstfault.torch
 from firstfault.torch.checks import fused
 torch.cuda.set_device(0)
 torch.manual_seed(0)
-job = firstfault.torch.join(sys.argv[1], reduce_over="auto")
+job = firstfault.torch.join(sys.argv[1])
 model = torch.nn.Linear(300, 300).cuda()
 job.track(model, torch.optim.SGD(model.parameters()))
 for step in job.steps(5):

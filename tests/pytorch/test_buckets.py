@@ -178,6 +178,28 @@ def test_a_twin_that_was_to_add_nothing_may_count_after_all(job):
     job.reduce_and_check()
 
 
+@pytest.mark.parametrize("least", [None, torch.float32])
+def test_a_finer_sum_of_bfloat16_gradients_is_rounded_only_once(job, least):
+    """Three does not divide these in bfloat16, so plain sums are off before they begin."""
+    for twin in job:
+        twin.averager.least = least
+        for weight in twin.weights:
+            weight.data = weight.data.bfloat16()
+    are_exact, draw = [], torch.Generator().manual_seed(0)
+    for step in range(4):
+        total = [torch.zeros(len(weight)) for weight in job[0].weights]
+        for twin in job:
+            twin.begin()
+            for weight, own in list(zip(twin.weights, total, strict=True))[twin is job[step % 3] :]:
+                own += (given := torch.randint(1, 256, own.shape, generator=draw).bfloat16())
+                (weight * given).sum().backward()
+        threads.side_by_side(Twin.reduce, job, TWINS)
+        pairs = (pair for twin in job for pair in zip(twin.weights, total, strict=True))
+        are_exact += [weight.grad.equal((own / TWINS).bfloat16()) for weight, own in pairs]
+    assert all(are_exact) == bool(least)
+    assert {weight.grad.dtype for twin in job for weight in twin.weights} == {torch.bfloat16}
+
+
 KNOWN_ELSEWHERE = {
     "a view": lambda gradient: gradient[1:],
     "an array": lambda gradient: gradient.numpy(),

@@ -1,5 +1,8 @@
 """Groups on NCCL, against its stand-in. tests/gpu has the real thing."""
 
+import re
+import subprocess
+import sys
 import weakref
 from functools import partial
 from pathlib import Path
@@ -11,7 +14,7 @@ import pytest
 torch = pytest.importorskip("torch")
 
 from firstfault.torch.transport.groups import Aborted, Group, Needs, end_threads  # noqa: E402
-from tests.pytorch import stand_in_nccl, test_transformer  # noqa: E402
+from tests.pytorch import stand_in_nccl, test_proof, test_transformer  # noqa: E402
 from tests.run.conftest import run, script, until  # noqa: E402, F401
 
 ON_STAND_IN = Path(__file__).with_name("on_stand_in.py")
@@ -141,3 +144,51 @@ def test_twins_that_an_early_sum_holds_in_their_passes_are_seen_to_wait(run, tmp
     job = run(*flags, ON_STAND_IN, tmp_path / "checkpoints")
     assert "Verdict: attributed node1:" in until(lambda: job.told("Verdict"))[0]
     assert "trained on with (0, 2)" in job.output
+
+
+BY_DEFAULT = """
+import os, signal, sys, torch, firstfault.torch
+from unittest.mock import patch
+from firstfault.torch.transport import nccl, proof, world
+nccl.is_available = lambda: True  # but for a replica's own world
+world.World._form = patch.object(nccl, "is_available", lambda: False)(world.World._form)
+proof.COMMAND = sys.executable, "-c", os.environ["CHILD"]
+torch.manual_seed(0)
+job = firstfault.torch.join(sys.argv[1], reduce_dtype=torch.float32)
+model = torch.nn.Linear(2, 2, dtype=torch.bfloat16)
+job.track(model, torch.optim.SGD(model.parameters()))
+for step in job.steps(10**6):
+    with step:
+        if (job.replica, job.generation, step.number) == (0, 0, 5):
+            os.kill(os.getpid(), signal.SIGKILL)
+        model(torch.ones(2, dtype=torch.bfloat16) * (step.batch % 7 + 1)).sum().backward()
+    if job.generation and step.committed and len(step.members) == 2 and "said" not in vars():
+        (kind,) = {each.flat.dtype for each in job._point.averager._buckets._buckets}
+        said = type(job._runtime.latest_group().backend).__name__
+        print("summed by", said, "in", kind, flush=True)
+"""
+
+
+@pytest.mark.job
+@pytest.mark.parametrize(("fault", "backend"), [("pass", "Nccl"), ("os.abort()", "Trees")])
+def test_the_self_test_decides_by_default_also_for_a_joiner_and_status_tells(
+    run,  # noqa: F811
+    tmp_path,
+    monkeypatch,
+    fault,
+    backend,
+):
+    monkeypatch.setenv("SCRIPT", str(script(tmp_path, BY_DEFAULT)))
+    monkeypatch.setenv("CHILD", test_proof.CHILD.format(fault=fault))
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
+    job = run("--elastic", "--local-hosts=2", "--spares=1", ON_STAND_IN, tmp_path / "checkpoints")
+    until(lambda: "summed by" in job.output)
+    assert f"summed by {backend} in torch.float32" in job.output
+    assert len(job.told("Verdict")) == 1
+    is_slow = backend == "Trees"
+    assert job.output.count("NCCL failed its self-test") == is_slow
+    config = re.search(r"status -c (\S+)`", job.output)[1]
+    status = sys.executable, "-m", "firstfault", "status", "-c", config
+    said = partial(subprocess.run, status, capture_output=True, text=True)
+    assert "step" in said().stdout
+    until(lambda: ("through host memory" in " ".join(said().stdout.split())) == is_slow)

@@ -22,3 +22,8 @@ def lost_comparisons(state: Recorded, roster: Roster) -> tuple[Lost, ...]:
 def unverified(state: Recorded, roster: Roster) -> str:
     hosts = (host for host in roster.doubtful if host in state.places)
     return max((roster.beats[host].unverified for host in hosts), default="")
+
+
+def sums_through_host(state: Recorded, roster: Roster) -> bool:
+    hosts = (host for host in roster.doubtful if host in state.places)
+    return any(roster.beats[host].sums_through_host for host in hosts)

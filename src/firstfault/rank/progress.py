@@ -59,3 +59,4 @@ class Progress(Struct, frozen=True, array_like=True, gc=False):
     keeps_batch: bool = False  # its loop has a global batch, so an absence makes steps longer
     # Twins are known to have this much more to compute before its wait can end, in steps' passes.
     awaited_load: float = 0.0
+    sums_through_host: bool = False  # though its gradients are on a GPU. One twin says so for all

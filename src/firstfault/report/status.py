@@ -336,6 +336,12 @@ def _unheard_replacements(state: JobState, live: Live) -> list[str]:
 
 
 def _numbers(live: Live) -> Iterator[str]:
+    if live.sums_through_host:
+        yield (
+            "Gradients cross replicas through host memory, not NCCL. The copies alone add about "
+            "40 ms to a step for each GB that a rank has. Unless reduce_over asks for that, NCCL "
+            "has failed its self-test, and the job's log says why."
+        )
     if live.unverified:
         yield f"Gradients are screened, but unverified, since {live.unverified}."
     for lost in live.lost[:MAX_SLOW_HOSTS]:

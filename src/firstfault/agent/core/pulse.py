@@ -139,6 +139,7 @@ class Pulse:
             wall_ns=now.wall_ns,
             setting=self._recorder.setting(now),
             epoch=self._recorder.epoch,
+            sums_through_host=any(at.sums_through_host for at in current),
             keeps_batch=any(at.keeps_batch for at in current),
             standing_by=tuple(sorted(standing_by)),
         )

@@ -41,6 +41,7 @@ class Needs(NamedTuple):
 
     gpu: torch.device | None = None  # that holds them, if they are to go over NCCL
     proof: Callable[[Trees, torch.device], bool] | None = None  # that NCCL must pass first
+    is_on_a_gpu: bool = False  # so that host memory is the slow way
 
     def form(self, host: str, exchange: Exchange, index: int, size: int, links: Sockets) -> Backend:
         backend: Backend = (trees := Trees(host, exchange, index, size, links))
@@ -258,6 +259,10 @@ class Group:
     def break_calls(self) -> None:
         """Ends every wait for a twin in host memory, and fails its twins' calls too."""
         self._links.close()
+
+    @property
+    def sums_through_host(self) -> bool:
+        return len(self.ranks) > 1 and isinstance(self._backend, Trees)
 
     @property
     def has_a_backend(self) -> bool:

@@ -120,6 +120,8 @@ class Runtime:
         for each in self._groups:
             if each.is_over:
                 each.break_calls()
+        if self.needs.is_on_a_gpu and (own := self.group(group)):
+            self.position.publish(sums_through_host=own.index == 0 and own.sums_through_host)
         self.tell(self.driver.formed, group)
 
     def unformed(self, group: int, error: Exception) -> None:

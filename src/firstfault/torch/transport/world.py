@@ -6,11 +6,12 @@ again, and its first rank serves its store.
 
 import os
 import socket
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import wraps
 from typing import Any
 
 import psutil
+import torch
 import torch.distributed as dist
 
 from firstfault.job.channels import group_channel
@@ -22,6 +23,7 @@ from firstfault.torch.refusal import RefusalError
 from firstfault.torch.state import unsynced
 from firstfault.torch.transport import nccl
 from firstfault.torch.transport.backends import TIMEOUT
+from firstfault.torch.transport.groups import Needs
 from firstfault.torch.transport.notes import Meet
 from firstfault.torch.transport.proof import Proof
 from firstfault.torch.transport.runtime import Runtime
@@ -43,9 +45,9 @@ class World:
         self._ranks = topology.ranks_of(runtime.replica)
         if dist.is_initialized() and dist.get_world_size() != topology.shards:
             raise RefusalError(_ONE_WORLD)
-        self.reduces_over_nccl = reduce_over in ("auto", "nccl") and nccl.is_available()
-        is_to_prove = reduce_over == "auto" and nccl.is_available()
-        self.proof = Proof(runtime.say, runtime.tracker.long_section).holds if is_to_prove else None
+        is_to_prove = reduce_over == "auto" and runtime.job.dp > 1 and nccl.is_available()
+        self.reduces_over_nccl = is_to_prove or (reduce_over == "nccl" and nccl.is_available())
+        self._proof = Proof(runtime.say, runtime.tracker.long_section) if is_to_prove else None
         if nccl.is_available():
             nccl.allow_shared_gpus(runtime.job, runtime.sender.rank, runtime.mesh.address.host)
         if self.reduces_over_nccl:
@@ -58,6 +60,12 @@ class World:
             unsynced.watch()
         if runtime.job.dp > 1:
             SameData.watch(topology.shards)
+
+    def needs(self, gpus: Iterable[torch.device]) -> Needs:
+        """Of a rank whose passes run on these."""
+        first = min(gpus, key=str, default=None)
+        proof = self._proof.holds if self._proof else None
+        return Needs(first if self.reduces_over_nccl else None, proof, first is not None)
 
     def agree(self, name: str, value: bytes) -> bytes:
         """The first rank's value. Each name is for one use."""
