@@ -137,27 +137,60 @@ note(weight=model.weight.max().item())
 """
 
 
+@pytest.mark.parametrize("at", [1, 5])
 @pytest.mark.parametrize("cause", ["host", "untracked setting"])
-def test_weights_that_part_after_a_copy_end_the_job_with_both_causes_and_no_host_named(job, cause):
+def test_weights_that_part_after_a_copy_end_the_job_with_both_causes_and_no_host_named(
+    job, cause, at
+):
     """Both change the same weights of the same process. A restart would hide the setting's loss."""
-    done = job(AFTER_A_COPY, cause, 5)
+    done = job(AFTER_A_COPY, cause, at)
     assert (done.status, done.notes) == (1, [])
     assert "Either a host got an update wrong, or the script updates replicas" in done.output
     assert [line.split()[3] for line in done.told("Verdict")] == ["node1:"]  # for its death
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new process outvotes nobody")
 def test_a_weight_that_flips_in_a_joiners_only_twin_is_not_copied_to_it(job):
-    assert all(note["weight"] < 100 for note in job(AFTER_A_COPY, "host", 1).notes)
+    done = job(AFTER_A_COPY, "host", 1)
+    assert all(note["weight"] < 100 for note in done.notes)
+    assert done.status == 1 and "Linear['weight'] differs between replicas" in done.output
 
 
-@pytest.mark.parametrize("cause", ["host", "untracked setting"])
-def test_a_joiner_that_differs_from_its_only_twin_takes_its_state_and_names_both_causes(job, cause):
-    """Both change the same weights of the same process. By the setting, those are the right ones."""
-    done = job(AFTER_A_COPY, cause, 1)
-    assert (done.status, [each["weight"] > 1000 for each in done.notes]) == (0, [True, True])
-    assert done.output.count("either host may have got an update wrong") == 1
-    assert [line.split()[3] for line in done.told("Verdict")] == ["node1:"]  # for its death
+LEFTOVER = """
+job.track(model, optimizer, counts)
+decay, losses = 1.0, []
+for step in job.steps(math.inf):
+    with step:
+        if (job.replica, step.number) == (1, 2):
+            die_once()
+        model(torch.ones(2) * step.batch).sum().backward()
+    if step.committed:
+        model.weight.data.mul_(decay)
+        decay = 1 - 1 / (job.step + 10)
+        losses.append(step.batch)
+        until_whole(step, 2)
+        if job.host == "node0" and counts.whole == int(sys.argv[1]):
+            model.weight.data.fill_(1234.5)
+        if counts.whole == int(sys.argv[2]):
+            break
+note(weight=model.weight.max().item(), steps=len(losses))
+"""
+
+
+def test_a_joiner_whose_first_update_lacks_a_leftover_takes_its_only_twins_state(job):
+    done = job(LEFTOVER, -1, 6)
+    assert done.status == 0 and done.notes[0]["weight"] == done.notes[1]["weight"]
+    assert "takes their state, since it lacked `decay` as" in done.output
+
+
+def test_a_list_that_a_joiner_lacks_for_good_is_no_leftover(job):
+    done = job(LEFTOVER.replace("1 - 1 / (job.step + 10)", "1.0"), 1, 6)
+    assert (done.status, done.notes) == (1, []) and "takes their state" not in done.output
+
+
+def test_a_flip_in_the_loops_last_update_is_not_copied_either(job):
+    done = job(LEFTOVER.replace("1 - 1 / (job.step + 10)", "1.0"), 1, 1)
+    assert done.status == 1 and "takes their state" not in done.output
+    assert all(each["weight"] < 100 for each in done.notes if each["replica"])
 
 
 @pytest.mark.parametrize("cause", ["host", "untracked setting"])

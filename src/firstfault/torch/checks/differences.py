@@ -3,7 +3,7 @@
 | They differ | Then |
 |---|---|
 | From a majority | The odd ones take its state. What one of them has just saved is saved again |
-| In a joiner, from its only twin | The joiner takes that state, and says that either may be wrong |
+| In a joiner, from its only twin, by a leftover | The joiner takes that state |
 | With no majority, as a host's error would leave them | All go back to the checkpoint |
 | Otherwise, or again after either of those | The job is refused |
 
@@ -18,6 +18,8 @@ import msgspec
 
 from firstfault.rank.driver import effects
 from firstfault.torch.checkpoints.saving import Checkpoints
+from firstfault.torch.checks import leftovers
+from firstfault.torch.checks.seal import listed
 from firstfault.torch.loop.course import Course
 from firstfault.torch.refusal import RefusalError
 from firstfault.torch.state import digests, snapshot
@@ -28,28 +30,46 @@ MAX_HEALS_IN_A_ROW = 2
 OTHER_SHARD_S = 10.0  # for the shard that differs to end the job, with a message that names the key
 MAX_NAMED_KEYS = 3
 PARTED = "parted"  # the mark of a lineage that was given up for a difference
-_NO_MAJORITY = (
-    ". Only one twin has trained for longer, and a new process may lack what the script does not "
-    "track. If the script gives no cause, either host may have got an update wrong: test both, and "
-    "run the job again from an earlier checkpoint"
-)
+
+Exchange = Callable[[bytes], list[bytes]]  # it gives nothing if twins cannot be asked
 
 
 class Differences:
     def __init__(self, runtime: Runtime, checkpoints: Checkpoints) -> None:
         self._runtime, self._checkpoints = runtime, checkpoints
         self.has_copied = False  # this process, from a twin
+        self.before: leftovers.Values = {}  # as the last step that it has decided began
+        self.at_the_end: dict[str, bytes] | None = None  # its own, of the latest loop
 
-    def heals(self, order: effects.Differs, course: Course) -> bool:
-        runtime, odd = self._runtime, {*order.replicas}
-        if order.split or course.note_differing(order.replicas) > MAX_HEALS_IN_A_ROW:
-            return False
-        if runtime.replica in order.replicas and runtime.shard == 0:
+    def settle(
+        self,
+        order: effects.Differs,
+        course: Course,
+        state: State,
+        is_saved: bool,
+        summed: leftovers.Values | None,
+        exchange: Exchange,
+    ) -> None:
+        """Returns if the odd ones may take their twins' state. `summed` is None at a loop's end."""
+        runtime, odd, why = self._runtime, {*order.replicas}, ""
+        is_hopeless = order.split or course.note_differing(order.replicas) > MAX_HEALS_IN_A_ROW
+        is_unproven = len(course.dealt) > 1 == len({*course.dealt} - odd) and not is_hopeless
+        if is_unproven:
+            names = leftovers.found(self.before, summed or self._at_the_end(exchange))
+            why = f", since it lacked {listed(names)} as the last iteration had left that"
+            is_unproven = not names
+        if is_hopeless or is_unproven:
+            if refusal := self._give_up(order, course, state, is_saved, exchange, is_unproven):
+                raise refusal
+        elif runtime.replica in odd and runtime.shard == 0:
             runtime.say(
                 f"replica {runtime.replica} differed from its twins after {order.step} steps, "
-                "and takes their state" + _NO_MAJORITY * (len({*course.dealt} - odd) == 1)
+                f"and takes their state{why}"
             )
-        return True
+
+    def _at_the_end(self, exchange: Exchange) -> leftovers.Values:
+        sent = exchange(msgspec.msgpack.encode((self._runtime.replica, self.at_the_end)))
+        return dict(map(msgspec.msgpack.decode, sent))
 
     def succeeds_the_writer(self, order: effects.Differs) -> bool:
         """If so, its save of that step is to replace the odd writer's."""
@@ -59,15 +79,16 @@ class Differences:
             self._checkpoints.doubted_step = order.step
         return is_so
 
-    def give_up(
+    def _give_up(
         self,
         order: effects.Differs,
         course: Course,
         state: State,
         is_saved: bool,
-        exchange: Callable[[bytes], list[bytes]],
-    ) -> RefusalError:
-        """`exchange` gives nothing if twins cannot be asked."""
+        exchange: Exchange,
+        may_heal: bool,
+    ) -> RefusalError | None:
+        """None if it `may_heal`, and only another shard differs, whose ranks then decide."""
         own = digests.by_path(tree := state.without_buffers())
         # A job's first steps hold no work worth a restart, and most mistakes show in them.
         is_barred = self.has_copied or (course.loop == 1 and course.step <= course.check_until)
@@ -81,11 +102,14 @@ class Differences:
         keys.sort(
             key=snapshot.dense(tree).__contains__
         )  # a rate or a count is more often the cause
+        if said and not keys and may_heal:
+            return None
         if not keys:
             time.sleep(OTHER_SHARD_S)
         more, odd = len(keys) - MAX_NAMED_KEYS, ", ".join(map(str, order.replicas))
         named = ", ".join(keys[:MAX_NAMED_KEYS] + [f"and {more} more"] * (more > 0))
-        who = "replicas" if order.split else f"replica {odd} and the rest, again and again,"
+        who = f"replica {odd} and the rest, again and again,"
+        who = "replicas" if order.split or may_heal else who
         what = f"{named or 'tracked state'} differs between {who} after {order.step} steps"
         if said and not any(bars for _, bars in said) and state.reusable().keys() >= set(keys):
             self._runtime.restart(f"{what}, and no majority says which is right")

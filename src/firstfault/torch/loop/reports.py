@@ -130,7 +130,7 @@ class Reports:
         saved = self._first_step, point.course.save_at
         if step.number % point.checkpoint_steps == 0 or step.number in saved:
             place = replace(place, randomness=snapshot.pack(tuple(attempt.randomness)))
-        place = replace(place, changed=self._seal.report)
+        place = replace(place, changed=self._seal.report, values=self._seal.values)
         change, dealer = self._probes.change(), point.dealer
         if dealer and attempt.work is not None:
             place = replace(place, batches=len(dealer.batches), weights=dict(attempt.work.counts))
@@ -226,6 +226,7 @@ class Reports:
         self._checkpoints.note_shared(view, step.number, means)
         point.has_trained, point.metrics = True, {}
         self._seal.compare(course, [each.place.changed for each in average.reports])
+        point.differences.before = {replica: each.place.values for replica, each in reports.items()}
         if decided.flags & (Ask.STOP | Ask.REFUSE):
             point.is_to_stop = False
         point.is_stopped, self._voted = decided.stop, (decided.step, decided.flags)
