@@ -18,7 +18,7 @@ pytestmark = [pytest.mark.processes, needs_torch]
 FIRSTFAULT = [sys.executable, "-m", "firstfault"]
 
 # A restart waits for a save as long as the unsaved steps took, so those take their time.
-PRELUDE = TOP.replace("checkpoint_steps=10", "checkpoint_steps=1000") + dedent("""
+PRELUDE = TOP.replace("checkpoint_steps=10", "checkpoint_steps=EVERY") + dedent("""
     def die_in_a_save(event, arguments):
         if event == "os.link" and "/shard-" in str(arguments[1]) and job.replica == 0:
             die_once()
@@ -41,8 +41,8 @@ def site(tmp_path):
     def do(*words):
         return subprocess.run([*FIRSTFAULT, *words, "-c", config], capture_output=True, text=True)
 
-    def start(text):
-        path = script(tmp_path, PRELUDE + dedent(text))
+    def start(text, checkpoint_steps=1000):
+        path = script(tmp_path, PRELUDE.replace("EVERY", str(checkpoint_steps)) + dedent(text))
         for host in job["hosts"]:
             command = ["agent", "-c", config, "--host", host, "--", sys.executable, path]
             stack.enter_context(agent := subprocess.Popen([*FIRSTFAULT, *command]))
@@ -81,6 +81,28 @@ def test_and_the_save_of_a_stop(site, tmp_path):
     trained = [each["step"] for each in read_notes(tmp_path) if "generation" in each]
     saved = int(re.search(r'"checkpoint_step":(\d+)', do("status", "--json").stdout)[1])
     assert trained == list(range(1, saved + 1)) and (tmp_path / "died-0").exists()
+
+
+def test_a_survivor_saves_whole_the_step_that_its_twin_died_writing_a_slice_of(site, tmp_path):
+    site(
+        """
+        def die_in_a_slice(event, arguments):
+            if event == "os.link" and "/step-16/slices-" in str(arguments[1]) and job.replica:
+                die_once()
+
+        sys.addaudithook(die_in_a_slice)
+        model.ballast = torch.nn.Parameter(torch.ones(2_000_000), False)
+        job.track(model, optimizer)
+        for step in job.steps(20):
+            with step:
+                note() if job.generation else None
+                if (step.number, job.replica, job.generation) == (16, 1, 0):
+                    time.sleep(3600)
+                work(step)
+    """,
+        checkpoint_steps=16,
+    )
+    assert until(lambda: read_notes(tmp_path))[0]["step"] == 16
 
 
 def test_a_survivor_saves_weights_that_its_passes_change_as_they_were_at_the_top(site, tmp_path):

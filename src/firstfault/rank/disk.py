@@ -2,12 +2,14 @@
 
 A file is a line that names its format, a digest of the rest, and then its data. It is written
 under a temporary name, synced, and then given its name by a hard link, which only one writer can
-make. Paths are relative to the folder. Any method may raise OSError.
+make. A file from `add` is bare data, whose name holds its digest. Paths are relative to the
+folder. Any method may raise OSError.
 """
 
 import errno
 import hashlib
 import os
+import secrets
 import shutil
 import tempfile
 from collections.abc import Callable, Iterable, Iterator
@@ -17,11 +19,13 @@ from typing import Any, BinaryIO, cast
 
 import xxhash
 
-MAGIC = b"firstfault checkpoint 2\n"
+MAGIC = b"firstfault checkpoint 3\n"
 _DIGESTS: dict[bytes, Callable[..., Any]] = {
     b"firstfault checkpoint 1\n": hashlib.sha256,
+    b"firstfault checkpoint 2\n": xxhash.xxh3_128,
     MAGIC: xxhash.xxh3_128,
 }
+_GONE = ".gone-"
 _NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 
 Stream = Callable[[BinaryIO], object]  # writes or reads a file's data
@@ -46,6 +50,14 @@ class Disk:
         with self._written(path, write) as temporary:
             self.link(temporary, path)
 
+    def add(self, folder: str, write: Callable[[BinaryIO], str]) -> None:
+        """Under the name that `write` returns. Whoever relies on that name must `sync` it."""
+        with self._temporary(self.root / folder) as (file, temporary):
+            name = write(file)
+            file.flush()
+            os.fsync(file.fileno())
+            self.link(temporary, f"{folder}/{name}", syncs=False)
+
     def replace(self, path: str, write: Stream) -> None:
         """A reader finds the old file or the new one, and never none."""
         with self._written(path, write) as temporary:
@@ -55,10 +67,8 @@ class Disk:
 
     @contextmanager
     def _written(self, path: str, write: Stream) -> Iterator[str]:
-        folder = (self.root / path).parent
-        folder.mkdir(parents=True, exist_ok=True)
-        with tempfile.NamedTemporaryFile(dir=folder, prefix=".") as temporary:
-            file, digest = cast(BinaryIO, temporary.file), _DIGESTS[MAGIC]
+        with self._temporary((self.root / path).parent) as (file, temporary):
+            digest = _DIGESTS[MAGIC]
             start = file.seek(len(MAGIC) + digest().digest_size)
             write(file)
             file.seek(start)
@@ -67,14 +77,21 @@ class Disk:
             file.write(header)
             file.flush()
             os.fsync(file.fileno())
-            yield temporary.name
+            yield temporary
 
-    def link(self, existing: str, path: str) -> None:
+    @contextmanager
+    def _temporary(self, folder: Path) -> Iterator[tuple[BinaryIO, str]]:
+        folder.mkdir(parents=True, exist_ok=True)
+        with tempfile.NamedTemporaryFile(dir=folder, prefix=".") as temporary:
+            yield cast(BinaryIO, temporary.file), temporary.name
+
+    def link(self, existing: str, path: str, syncs: bool = True) -> None:
         """Gives a file another name, unless that is taken."""
-        (self.root / path).parent.mkdir(exist_ok=True)
+        (self.root / path).parent.mkdir(parents=True, exist_ok=True)
         with suppress(FileExistsError):
             os.link(self.root / existing, self.root / path)
-        self.sync(path)
+        if syncs:
+            self.sync(path)
 
     def sync(self, path: str) -> None:
         """Makes its name durable, whoever made it."""
@@ -103,11 +120,20 @@ class Disk:
             yield file
 
     def remove(self, path: str) -> None:
-        """A file, or a folder with all in it. Somebody else may be removing it too."""
-        if (self.root / path).is_dir():
-            shutil.rmtree(self.root / path, ignore_errors=True)
-        else:
-            (self.root / path).unlink(missing_ok=True)
+        """A file, or a folder with all in it. Somebody else may be removing it too.
+
+        A folder goes at once, so a file that was begun in it can no longer get its name.
+        """
+        if not (whole := self.root / path).is_dir():
+            return whole.unlink(missing_ok=True)
+        try:
+            whole.rename(whole.with_name(f"{_GONE}{secrets.token_hex(4)}"))
+        except OSError as error:
+            if lacks_room(error):  # even for a name
+                shutil.rmtree(whole, ignore_errors=True)
+        for gone in whole.parent.glob(f"{_GONE}*"):
+            shutil.rmtree(gone, ignore_errors=True)
+        return None
 
     def is_full(self) -> bool:
         try:

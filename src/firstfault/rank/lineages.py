@@ -5,6 +5,7 @@
     lineage-2/choice           whether that checkpoint stands, or was pruned before it was linked
     lineage-2/void             the intent again, in the second case
     lineage-2/step-20/shard-3
+    lineage-2/step-20/slices-3/ what twins wrote of that shard, if its file is only their index
     lineage-2/step-20/by-5-h7  a rank of generation 5 on that host has begun to write a shard
     lineage-2/step-20/shared-3 the means of the metrics that were shared just after that step
     lineage-2/step-20/next-3   the inputs and the sketch of its writer's next gradient

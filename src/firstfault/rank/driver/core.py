@@ -196,6 +196,11 @@ class Driver:
         self._script.saves.answer(step, durable)
         return self._advance()
 
+    def put_off(self, step: int) -> list[Effect]:
+        """That `Save` now depends on twins, and may get no answer. So ask again, if it matters."""
+        self._script.saves.put_off(step)
+        return self._advance()
+
     def found(self, complete: Checkpoint) -> list[Effect]:
         """The shell has seen all its shards in the folder, so it need not wait for a vote."""
         self._script.saves.learn(complete)

@@ -19,6 +19,10 @@ class Saves:
         asked, self._asked = self._asked, step
         return [Save(step)] if asked != step else []
 
+    def put_off(self, step: int) -> None:
+        if self._asked == step:
+            self._asked = NOTHING
+
     def is_answered(self, step: int) -> bool:
         return self._answered >= step
 

@@ -8,8 +8,9 @@ A thread of its own writes and prunes, one task at a time, so training waits onl
 copied, or for the save before. A checkpoint counts as soon as any rank sees it whole: its writers
 look when they have written, and a few others at each new view, in case a writer has died.
 
-A shard gets its name only once a twin has left its digest of that step, or the driver has cleared
-the step. Until then the writer's update may be wrong, with nothing in the folder to show it.
+A shard gets its name only once twins have hashed its slices alike, or left their digest of that
+step, or the driver has cleared the step. Until then the writer's update may be wrong, with nothing
+in the folder to show it.
 
 Each `view` is the one that the rank acts in. Only `show` may be called off the training thread.
 """
@@ -20,7 +21,7 @@ from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, cast
 
 import msgspec
 from msgspec import Struct
@@ -32,13 +33,16 @@ from firstfault.rank.folder import Fenced, Folder, Turn
 from firstfault.rank.lineages import Shape, Unusable, folder_of
 from firstfault.rank.routes import informs_store
 from firstfault.rank.run_folder import read_view
+from firstfault.torch.checkpoints.gathering import Ring
+from firstfault.torch.checkpoints.loading import Damaged, Sliced
+from firstfault.torch.checkpoints.slices import Division, Index
+from firstfault.torch.checkpoints.slicing import STORAGE_S, Slicing
 from firstfault.torch.checkpoints.staging import Staging
 from firstfault.torch.refusal import RefusalError, is_of_the_host
 from firstfault.torch.state.snapshot import Snapshot
 from firstfault.torch.transport.averaging import mean_metrics
 from firstfault.torch.transport.runtime import Runtime
 
-STORAGE_S = 600.0  # for one rank to write or read its shard
 # A view's first step may have been left over from the view before. Its writer claims the folder
 # after the second at the latest, and the third needs that writer's vote.
 STEPS_UNTIL_CLAIMED = 3
@@ -84,6 +88,7 @@ class Checkpoints:
         self._files = ExitStack()
         self._saved_step: int | None = None
         self._staging = Staging(runtime.job.ranks_per_host)
+        self.slicing = Slicing(self._folder, runtime)
         self.doubted_step: int | None = None  # a twin may have saved it from a wrong state
         self._begun_step: int | None = None  # of the latest save
         self._is_at_an_end = False  # of a loop, so that a restart may need the one before
@@ -128,12 +133,11 @@ class Checkpoints:
             return
         with self._starting(view):
             try:
-                if self._opened is None:
-                    file = self._folder.open(view, self._origin, self._files)
-                    self._opened = file, file.tell()
-                file, start = self._opened
+                file, start = self._opened = self._opened or self._open(view, self._origin)
                 file.seek(start)
                 read(file)
+            except Damaged as error:
+                raise self._folder.unreadable(view, self._origin, str(error)) from None
             except (RuntimeError, ValueError, KeyError, TypeError) as error:
                 if is_of_the_host(error):
                     raise
@@ -142,6 +146,14 @@ class Checkpoints:
                     "tracks; run the script that wrote it, or give this job a new folder "
                     f"({' '.join(str(error).split())})"
                 ) from None
+
+    def _open(self, view: View, origin: Checkpoint) -> tuple[BinaryIO, int]:
+        file = self._folder.open(view, origin, self._files)
+        if index := Index.read(file):
+            ring = Ring(self._runtime, sorted({*view.members(self._runtime.job), self._replica}))
+            open_slice = partial(self._folder.open_slice, view, origin)
+            file = cast(BinaryIO, Sliced(file, index, open_slice, self._files, ring))
+        return file, file.tell()
 
     def close_origin(self) -> None:
         self._opened = None
@@ -261,6 +273,7 @@ class Checkpoints:
         """Tells the driver once it is done. After a loop's last, there is nothing to go on with."""
         self._end_task()
         self._is_at_an_end = is_last
+        self.slicing.forget()
         if self._saved_step == step:
             return self._runtime.tell(self._runtime.driver.saved, step, True)
         own, self._begun_step = state(), step
@@ -274,6 +287,17 @@ class Checkpoints:
             self.wait()
         return None
 
+    def save_in_slices(self, view: View, step: int, division: Division, state: Snapshot) -> bool:
+        """Whether it will try, in place of `save`. The driver hears only if that works."""
+        self._end_task()
+        if not self.slicing.expect(view, step, division, state):
+            return False
+        self._is_at_an_end, self._begun_step = False, step
+        self._staging.release()
+        self._runtime.tell(self._runtime.driver.put_off, step)
+        self._begin(self._await_slices)
+        return True
+
     def decline(self, step: int, why: str) -> None:
         """In place of `save`, so that sound checkpoints are not pruned for one that is not."""
         self._report(f"the checkpoint of step {step} was not saved: {why}")
@@ -281,6 +305,7 @@ class Checkpoints:
 
     def wait(self) -> None:
         """Until a save has been written. It may then still await a twin, or this rank's vote."""
+        self.slicing.wait()
         if not self._is_written.is_set():
             with self.on_storage():
                 self._is_written.wait()
@@ -365,6 +390,20 @@ class Checkpoints:
             self._is_written.set()
             self._gives_up.wait(poll_s := min(2 * poll_s, LONGEST_POLL_S))
 
+    def _await_slices(self) -> None:
+        """If it is told to give up, the next task goes on with those that it still awaits."""
+        self._is_written.set()
+        poll_s, is_last_look = RECORD_POLL_S / 16, False
+        while self.slicing.awaited and not is_last_look:
+            is_last_look = self._gives_up.wait(poll_s := min(2 * poll_s, LONGEST_POLL_S))
+            self.slicing.look(self._save_index)
+
+    def _save_index(self, view: View, step: int, write: Stream) -> bool:
+        if is_saved := self._write(view, step, write, by_break=False):
+            self._runtime.tell(self._runtime.driver.saved, step, True)
+            self._prune(view)
+        return is_saved
+
     def _is_checked(self, view: View, step: int) -> bool:
         is_cleared = self._runtime.driver.is_cleared(step)
         return is_cleared or self._folder.has_next(view, step, DIGESTS)
@@ -374,7 +413,15 @@ class Checkpoints:
             raise self._error
 
     def _save(self, view: View, step: int, write: Stream, by_break: bool) -> None:
-        if self.trouble:  # there may be room only without what the failed saves left
+        self._runtime.tell(
+            self._runtime.driver.saved, step, self._write(view, step, write, by_break)
+        )
+        self._prune(view)
+
+    def _write(self, view: View, step: int, write: Stream, by_break: bool) -> bool:
+        # There may be room only without what the failed saves left.
+        if self.trouble or self.slicing.has_left_files:
+            self.slicing.has_left_files = False
             with suppress(OSError, Unusable):
                 self._folder.clear_failed(view, step)
         with suppress(_Unchecked), self._reporting(f"the checkpoint of step {step} was not saved"):
@@ -386,8 +433,7 @@ class Checkpoints:
             self._saved_step = step
             self._report("")
             self._look_for_complete(view)
-        self._runtime.tell(self._runtime.driver.saved, step, self._saved_step == step)
-        self._prune(view)
+        return self._saved_step == step
 
     def _look_for_complete(self, view: View) -> None:
         if complete := self._folder.latest_complete(view):

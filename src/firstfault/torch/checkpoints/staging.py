@@ -4,6 +4,8 @@ New memory costs several times as much as the copy, and a GPU reaches only pinne
 link's rate. It is kept in blocks, since PyTorch rounds each pinned allocation up to a power of two.
 """
 
+from collections.abc import Sequence
+
 import torch
 
 from firstfault.torch.state import memory, snapshot, threads
@@ -18,8 +20,12 @@ class Staging:
         self._blocks: list[torch.Tensor] = []
 
     def copy(self, state: Snapshot) -> Snapshot | None:
-        """It lasts until the next call. None if the host has no room for it."""
-        pieces = list(snapshot.pieces(state.tensors))
+        copies = self.copy_of(state.tensors)
+        return None if copies is None else Snapshot(state.manifest, copies)
+
+    def copy_of(self, tensors: Sequence[torch.Tensor]) -> list[torch.Tensor] | None:
+        """Their bytes, which last until the next call. None if the host has no room for them."""
+        pieces = list(snapshot.pieces(tensors))
         size = sum(map(len, pieces))
         width = min(size, BLOCK_BYTES)
         if self._blocks and len(self._blocks[0]) < width:
@@ -38,7 +44,7 @@ class Staging:
         copies = [self._blocks[block][part] for block, part in places]
         pairs = list(zip(copies, pieces, strict=True))
         threads.over_memory(lambda pair: pair[0].copy_(pair[1]), pairs, size)
-        return Snapshot(state.manifest, copies)
+        return copies
 
     def release(self) -> None:
         self._blocks = []

@@ -42,6 +42,8 @@ class Ask(IntFlag):
     CONTROL = 4  # the next step is to begin with a patrol's control batch
     NO_CONTROL = 8  # a stream's items would have to be lent for that
     NO_SHADOW = 16  # none can be counted on to confirm a gradient
+    SAVE = 32  # a save in slices has failed, so this step is to be saved
+    SAVE_WHOLE = 64  # by one replica
 
 
 class Reports:
@@ -91,6 +93,7 @@ class Reports:
         if point.numbers.wants_a_control(course.step, course.seats_now(self._runtime.job)):
             asks |= Ask.CONTROL
         asks |= Ask.NO_SHADOW * (not point.numbers.trusts_shadows)
+        asks |= (0, Ask.SAVE, Ask.SAVE_WHOLE)[self._checkpoints.slicing.again]
         return asks | Ask.NO_CONTROL * bool(self._state.own.streams)
 
     def begin_with_a_control(self, attempt: Attempt) -> None:
@@ -229,6 +232,8 @@ class Reports:
         point.differences.before = {replica: each.place.values for replica, each in reports.items()}
         if decided.flags & (Ask.STOP | Ask.REFUSE):
             point.is_to_stop = False
+        if decided.flags & (Ask.SAVE | Ask.SAVE_WHOLE):
+            course.save_again(is_whole=bool(decided.flags & Ask.SAVE_WHOLE))
         point.is_stopped, self._voted = decided.stop, (decided.step, decided.flags)
         if decided.flags & Ask.REFUSE:
             return "refused"

@@ -10,7 +10,7 @@ import io
 import struct
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from typing import Any, BinaryIO, NamedTuple
+from typing import Any, BinaryIO, NamedTuple, TypeVar
 
 import msgspec
 import torch
@@ -23,6 +23,8 @@ OLDEST_FORMAT = 2
 PIECE_BYTES = 4 << 20  # small enough to stay in a core's cache between two passes over it
 
 _LENGTH = struct.Struct("<Q")
+
+T = TypeVar("T")
 
 
 class Slot(Struct, frozen=True, array_like=True):
@@ -80,24 +82,43 @@ class Snapshot(NamedTuple):
         return skeleton.rebuild(self.manifest.skeleton, self.tensors, like)
 
     def write(self, file: BinaryIO) -> None:
-        head = msgspec.msgpack.encode(self.manifest)
-        file.write(bytes([FORMAT]) + _LENGTH.pack(len(head)) + head)
+        write_head(file, bytes([FORMAT]), self.manifest)
         for piece in pieces(self.tensors):
             file.write(readable(piece))
+
+
+class Parted(io.RawIOBase):
+    """A stream whose tensors lie in several files."""
+
+    def fill(self, tensors: Sequence[torch.Tensor]) -> None:
+        raise NotImplementedError
+
+
+def write_head(file: BinaryIO, mark: bytes, head: Struct) -> None:
+    data = msgspec.msgpack.encode(head)
+    file.write(mark + _LENGTH.pack(len(data)) + data)
+
+
+def read_head(file: BinaryIO, kind: type[T]) -> T:
+    """After its mark."""
+    (length,) = _LENGTH.unpack(file.read(_LENGTH.size))
+    return msgspec.msgpack.decode(file.read(length), type=kind)
 
 
 def read_manifest(file: BinaryIO) -> Manifest:
     if not OLDEST_FORMAT <= (found := file.read(1)[0]) <= FORMAT:
         raise ValueError(f"this state has format {found}, and this release reads up to {FORMAT}")
-    (length,) = _LENGTH.unpack(file.read(_LENGTH.size))
-    return msgspec.msgpack.decode(file.read(length), type=Manifest)
+    return read_head(file, Manifest)
 
 
 def read_tensors(file: Any, tensors: Sequence[torch.Tensor]) -> None:
+    if isinstance(file, Parted):
+        return file.fill(tensors)
     for piece in pieces(tensors):
         with writable(piece) as memory:
             if file.readinto(memory) != len(memory):
                 raise ValueError("the state ends in the middle of a tensor")
+    return None
 
 
 def pack(tree: object) -> bytes:
@@ -130,11 +151,16 @@ def pieces(tensors: Sequence[torch.Tensor]) -> Iterator[torch.Tensor]:
     """Bytes, which are views of each tensor unless its elements have gaps or overlap."""
     for tensor in tensors:
         if tensor.numel():
-            flat = tensor.detach()
-            if flat.is_conj() or not flat.is_contiguous():
-                flat = flat.resolve_conj().permute(order_of(tensor)).contiguous()
-            whole = flat.as_strided([flat.numel()], [1]).view(torch.uint8)
+            whole = flat(tensor).view(torch.uint8)
             yield from whole.split(PIECE_BYTES) if whole.nbytes > PIECE_BYTES else [whole]
+
+
+def flat(tensor: torch.Tensor) -> torch.Tensor:
+    """Its elements in the order in which they lie, likewise."""
+    whole = tensor.detach()
+    if whole.is_conj() or not whole.is_contiguous():
+        whole = whole.resolve_conj().permute(order_of(tensor)).contiguous()
+    return whole.as_strided([whole.numel()], [1])
 
 
 def readable(piece: torch.Tensor) -> memoryview:

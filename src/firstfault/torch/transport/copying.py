@@ -97,7 +97,7 @@ class Line:
     def receive_pieces(self, pieces: Iterable[torch.Tensor], moved: Callable[[], None]) -> None:
         for piece in pieces:
             with snapshot.writable(piece) as memory:
-                self._receive(memory)
+                self.receive_into(memory)
             moved()
 
     def send_value(self, value: object) -> None:
@@ -106,9 +106,9 @@ class Line:
             self._send(part)
 
     def receive_value(self, kind: type[T]) -> T:
-        self._receive(length := memoryview(bytearray(_NUMBER.size)))
+        self.receive_into(length := memoryview(bytearray(_NUMBER.size)))
         for part in _cut(data := memoryview(bytearray(*_NUMBER.unpack(length)))):
-            self._receive(part)
+            self.receive_into(part)
         return msgspec.msgpack.decode(data, type=kind)
 
     def _send(self, data: memoryview) -> None:
@@ -118,7 +118,7 @@ class Line:
         self._sealed[len(data) : len(data) + TAG_BYTES] = sealer.tag
         self.sock.sendall(self._sealed[: len(data) + TAG_BYTES])
 
-    def _receive(self, memory: memoryview) -> None:
+    def receive_into(self, memory: memoryview) -> None:
         _fill(self.sock, sealed := self._sealed[: len(memory) + TAG_BYTES])
         mode = modes.GCM(next(self._received), bytes(sealed[len(memory) :]))
         opener = Cipher(self._cipher, mode).decryptor()

@@ -40,6 +40,14 @@ class Borrow(Signed, frozen=True):
     key: bytes
 
 
+class Gather(Signed, frozen=True):
+    """The same from a rank that loads a checkpoint. With no port, it is past that load."""
+
+    lap: int
+    port: int = 0
+    key: bytes = b""
+
+
 class HowFar(Signed, frozen=True):
     """To a twin whose turn it is to write a file."""
 
@@ -50,4 +58,4 @@ class Passed(Signed, frozen=True):
     moment: tuple[float, int]
 
 
-Note = Meet | Ask | Told | Pull | Borrow | HowFar | Passed
+Note = Meet | Ask | Told | Pull | Borrow | Gather | HowFar | Passed

@@ -187,8 +187,11 @@ class Runtime:
 
     def passed_by(self, rank: int) -> Passed | None:
         """Its latest answer to that."""
+        return self.heard(Passed, rank)
+
+    def heard(self, kind: type[T], rank: int) -> T | None:
         with self._changed:
-            return self._notes.get((Passed, rank))
+            return self._notes.get((kind, rank))
 
     def ask_a_twin(self) -> Course:
         twin = twin_for(self.topology, self.driver.latest, self.sender.rank, 0)
