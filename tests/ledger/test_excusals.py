@@ -147,36 +147,44 @@ def test_two_that_die_during_a_proposal_never_hold_up_the_rest(lost, into_ms):
     assert {each.state for each in quorum(cluster, proposer).members} == {"voting"}
 
 
-WAITS = pytest.mark.xfail(strict=True, reason="deciding here could fork the ledger")
-
-
-@WAITS
-def test_a_majority_that_was_down_together_decides_once_it_is_back():
-    cluster = settled(3)
+def were_down_together(cluster):
     cluster.crash(*cluster.names)
     cluster.start("c0")
     cluster.start("c1")
-    assert cluster.commit("c0", b"a", within_s=30)
+    return "c2"
 
 
-@WAITS
-def test_a_bare_majority_decides_after_a_restart_in_its_first_seconds():
-    cluster = settled(3)
+def restarts_in_the_first_seconds(cluster):
     cluster.crash("c2")
     cluster.run(1)
     cluster.crash("c1")
     cluster.start("c1")
-    assert cluster.commit("c0", b"a", within_s=30)
+    return "c2"
 
 
-@WAITS
-def test_an_excused_member_that_returns_as_another_is_lost_makes_a_majority():
-    cluster = settled(3)
+def returns_as_another_is_lost(cluster):
     cluster.crash("c2")
     cluster.run(LONG_S)
     cluster.crash("c1")
     cluster.start("c2")
-    assert cluster.commit("c0", b"a", within_s=30)
+    return "c1"
+
+
+@pytest.mark.parametrize("by_recover", [False, True])
+@pytest.mark.parametrize(
+    "events", [were_down_together, restarts_in_the_first_seconds, returns_as_another_is_lost]
+)
+def test_a_majority_that_could_fork_waits_and_says_for_whom_until_it_is_told(events, by_recover):
+    """The next two tests show, for each, a run that looks the same and in which deciding forks."""
+    absent = events(cluster := settled(3))
+    assert not cluster.commit("c0", b"a", within_s=30)
+    quorum = cluster.nodes["c0"].quorum(cluster.now)
+    assert quorum.needs_recover and absent in quorum.waiting_for and "recover" in quorum.waiting_for
+    if by_recover:
+        cluster.carry_out("c0", cluster.nodes["c0"].recover(cluster.now))
+    else:
+        cluster.start(absent)
+    assert cluster.run(5, lambda: cluster.decided == [b"a"])
 
 
 def without_c2(member, restarted, has_an_old_disk):
