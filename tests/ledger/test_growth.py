@@ -16,6 +16,7 @@ GROWS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing ma
 
 @GROWS
 def test_the_ledgers_disk_use_levels_off():
+    """Its bundles do (see `test_thinning`), and the records themselves do not."""
     cluster, sizes = settled(1, volume=2), []
     for turn in range(2):
         assert all(cluster.commit("c0", b"%d %d" % (turn, number)) for number in range(50))

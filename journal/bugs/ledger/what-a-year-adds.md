@@ -7,8 +7,7 @@ can record. [The figures](../../../docs/performance.md#the-ledger) show nothing 
 code, which replays every record, so an upgrade that stops all coordinators is an outage of that length. Incidents were
 measured apart, on 80 hosts. At full size a bundle is about 0.3 MB, so 5,000 incidents with up to three bundles each come to
 under 5 GB. That is an estimate. A start checks such volumes at 0.7 s of CPU for each GB, in 54 MiB of memory (one run on 1 GB, from
-memory), so it takes a few seconds and the disk's time to read them. Deleting volumes would break the promise
-that every verdict can be replayed, and an empty disk could no longer catch up.
+memory), so it takes a few seconds and the disk's time to read them. Old bundles are [now deleted](../../bounding-the-ledger.md) past a limit, and the records stay.
 
 **Checkpoints with no coordinator.** A writer that is cut off cannot tell an outage from its own replacement. In the second case
 the ledger may have recorded any checkpoint after the last that it heard of, and a restart may be loading that one. Pruning by

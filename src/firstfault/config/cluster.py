@@ -82,6 +82,7 @@ class RetentionTable(Table):
     keep_hours: float = Field(default=24.0, gt=0)
     urgent_gib: float = Field(default=10.0, gt=0, le=MAX_GIB)
     bulk_gib: float = Field(default=100.0, gt=0, le=MAX_GIB)
+    ledger_gib: float = Field(default=10.0, gt=0, le=MAX_GIB)
 
 
 class NetworkTable(Table):

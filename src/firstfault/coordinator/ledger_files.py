@@ -1,7 +1,7 @@
 """The ledger on disk.
 
     ledger.log             votes, and the values since the last volume
-    ledger/NUMBER.log      a volume: the values from that slot on, compressed, and never changed
+    ledger/NUMBER.log      a volume: the values from that slot on, compressed. See `thinning`
     ledger/READER.snapshot what the deciding process, or the API, had made of the values
 
 Volumes are durable before the log is replaced by one without their values, so a crash between the
@@ -70,7 +70,7 @@ class Volumes:
 
     def read(self, slot: int) -> Volume:
         """From that slot to the end of its volume."""
-        firsts = sorted(int(path.stem) for path in self._folder.glob("[0-9]" * 12 + ".log"))
+        firsts = self._firsts()
         path = self._path(firsts[bisect_right(firsts, slot) - 1] if firsts else 0)
         found = read_records(path, _VOLUME) if firsts else []
         if len(found) == 2 and (marks := _decode_marks(found[0]))[0].slot <= slot < marks[1].slot:
@@ -83,11 +83,17 @@ class Volumes:
             yield from volume.values[: end - first]
             first = volume.end.slot
 
-    def write(self, volume: Volume, disk: Disk = REAL_DISK) -> None:
+    def write(self, volume: Volume, disk: Disk = REAL_DISK) -> int:
+        """Returns its size."""
         make_folder(self._folder)
         marks = msgspec.msgpack.encode((volume.start, volume.end))
         values = zstandard.compress(msgspec.msgpack.encode(volume.values))
-        write_records(self._path(volume.start.slot), _VOLUME, [marks, values], disk)
+        write_records(path := self._path(volume.start.slot), _VOLUME, [marks, values], disk)
+        return path.stat().st_size
+
+    def sizes(self) -> dict[int, int]:
+        """By first slot, in order."""
+        return {first: self._path(first).stat().st_size for first in self._firsts()}
 
     def snapshot(self, reader: str) -> StateSnapshot | None:
         """None unless there is a sound one that this code made."""
@@ -102,6 +108,9 @@ class Volumes:
         make_folder(self._folder)
         path = self._folder / f"{reader}.{_SNAPSHOT}"
         write_records(path, _SNAPSHOT, [msgspec.msgpack.encode(snapshot)])
+
+    def _firsts(self) -> list[int]:
+        return sorted(int(path.stem) for path in self._folder.glob("[0-9]" * 12 + ".log"))
 
     def _path(self, first: int) -> Path:
         return self._folder / f"{first:012}.log"

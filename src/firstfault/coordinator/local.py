@@ -58,6 +58,11 @@ class LocalClient:
         except OSError as error:
             raise NoQuorum(f"This coordinator cannot read its ledger: {error}") from error
 
+    async def archived(self) -> int:
+        """The slot at which the volumes end that this start has checked or written."""
+        found: list[bytes] | int = await self._ask(calls.Entries(-1), 0.0, list[bytes] | int)
+        return found if isinstance(found, int) else 0
+
     async def barrier(self, timeout_s: float) -> int:
         """A count of entries that covers all that any client had seen by the time of this call."""
         return int(await self._ask(calls.Barrier(), timeout_s, int))

@@ -33,6 +33,7 @@ from firstfault.coordinator.local import LocalClient
 from firstfault.coordinator.machine import DiskThread, Machine
 from firstfault.coordinator.server import Server
 from firstfault.coordinator.superseded import finish_superseding, supersede
+from firstfault.coordinator.thinning import Thinner
 from firstfault.store.disk import make_folder, open_private
 from firstfault.store.segments import URGENT_FOLDER, bulk_folder
 from firstfault.store.wholeness import Wholeness, was_put_back
@@ -194,6 +195,8 @@ async def _api(
     network = Network(Peer("coordinator", name), config.credentials, machine().gate)
     local = LocalClient(config, network, partial(_finish, ending))
     await local.open(parent)
+    thinner = Thinner(config.coordinator(name).data, config.retention, machine())
+    tasks.keep_running("thinning the ledger", partial(thinner.run, local.archived))
     while True:
         try:
             await serve(config, name, local)

@@ -11,6 +11,7 @@ from pathlib import Path
 from firstfault.coordinator.ledger_files import LEDGER_FILE, LEDGER_KIND, VOLUMES_FOLDER, Volumes
 from firstfault.files import sync_folder
 from firstfault.ledger.chosen import Trimming
+from firstfault.ledger.digests import are_one
 from firstfault.ledger.memory import MemberMemory, Orphan
 from firstfault.store.disk import make_folder
 from firstfault.store.logfile import read_records
@@ -46,7 +47,9 @@ def find_orphans(data: Path, present: Callable[[], Iterator[bytes]]) -> list[Orp
         former = MemberMemory((), log, trimming=Trimming(volumes.end()))
         decided = chain(volumes.values(0, former.chosen.first), former.chosen)
         pairs = enumerate(zip(decided, chain(present(), repeat(None)), strict=False))
-        orphans = [Orphan(slot, ours, True) for slot, (ours, theirs) in pairs if ours != theirs]
+        orphans = [
+            Orphan(slot, ours, True) for slot, (ours, theirs) in pairs if not are_one(ours, theirs)
+        ]
         orphans += [Orphan(slot, v.value) for slot, v in sorted(former.votes.items()) if v.value]
         found += orphans[-MAX_COPIED:]
     return found

@@ -4,12 +4,11 @@ Each slot has a digest of all the values before it, by which two histories are t
 volume ends depends on the values alone, so every member writes the same volumes.
 """
 
-import hashlib
 from collections.abc import Callable, Iterator
 
 from msgspec import Struct
 
-DIGEST_BYTES = 12
+from firstfault.ledger.digests import chained, decided_bytes
 
 Archived = Callable[[int, int], Iterator[bytes]]  # the values from one slot up to another
 
@@ -29,8 +28,18 @@ class Volume(Struct, frozen=True):
     def since(self, slot: int) -> "Volume":
         digest, skipped = self.start.digest, slot - self.start.slot
         for value in self.values[:skipped]:
-            digest = _chain(digest, value)
+            digest = chained(digest, value)
         return Volume(SlotMark(slot, digest), self.end, self.values[skipped:])
+
+    def mapped(self, thinned: Callable[[bytes, bytes], bytes]) -> "Volume":
+        """`thinned` is given each value after the digest before it. Raises ValueError."""
+        digest, values = self.start.digest, []
+        for value in self.values:
+            values.append(thinned(digest, value))
+            digest = chained(digest, values[-1])
+        if digest != self.end.digest:
+            raise ValueError(f"the values from slot {self.start.slot} on would be another history")
+        return Volume(self.start, self.end, tuple(values))
 
 
 class Trimming(Struct, frozen=True):
@@ -81,9 +90,9 @@ class ChosenValues:
 
     def append(self, value: bytes) -> None:
         self._values.append(value)
-        self._digests.append(_chain(self._digests[-1], value))
+        self._digests.append(chained(self._digests[-1], value))
         if limits := self._trimming:
-            self._open_bytes += len(value)
+            self._open_bytes += decided_bytes(value)
             held = len(self) - self._ends[-1]
             if held >= limits.volume_values or self._open_bytes >= limits.volume_bytes:
                 self._ends.append(len(self))
@@ -103,9 +112,3 @@ class ChosenValues:
         """The volumes up to this slot are on disk."""
         del self._values[: slot - self.first], self._digests[: slot - self.first]
         self.first, self._ends = slot, [end for end in self._ends if end >= slot]
-
-
-def _chain(digest: bytes, value: bytes) -> bytes:
-    state = hashlib.sha256(digest)
-    state.update(value)
-    return state.digest()[:DIGEST_BYTES]

@@ -17,6 +17,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from firstfault.ledger.chosen import Archived, ChosenValues, SlotMark, Trimming
+from firstfault.ledger.digests import are_one
 from firstfault.ledger.messages import NO_BALLOT, Ballot, Vote
 from firstfault.wire.lives import EXCUSAL, Lives
 from firstfault.wire.members import Members
@@ -270,8 +271,9 @@ class MemberMemory:
 
     def _overrule(self, slot: int, value: bytes | None) -> None:
         """That is routine among rivals, and matters only if a `recover` follows."""
-        if self._opens_incarnation and (accepted := self.vote(slot).value) not in (None, value):
-            self._overruled.append(Orphan(slot, accepted or b""))
+        accepted = self.vote(slot).value
+        if self._opens_incarnation and accepted is not None and not are_one(accepted, value):
+            self._overruled.append(Orphan(slot, accepted))
 
     def _open(self, opening: SlotMark) -> bool:
         if opening.slot <= self.incarnation:
@@ -282,7 +284,8 @@ class MemberMemory:
             self.votes[slot] = Vote(self.votes[slot].promised)
         chosen, overruled, self._overruled = self.chosen, self._overruled, []
         for each in overruled:
-            has_won = chosen.first <= each.slot < len(chosen) and chosen[each.slot] == each.value
+            is_held = chosen.first <= each.slot < len(chosen)
+            has_won = is_held and are_one(chosen[each.slot], each.value)
             if not (has_won or (self._opens_incarnation and self._opens_incarnation(each.value))):
                 self.apply(each)
         return True

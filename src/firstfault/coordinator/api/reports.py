@@ -175,6 +175,11 @@ def bundle_in(value: bytes) -> bytes:
     record = records.decode(value).record
     if not isinstance(record, records.Ruling):
         raise NotFound("that ledger entry holds no verdict")
+    if not record.bundle:
+        raise NotFound(
+            "this verdict's bundle was deleted, to keep the ledger within `retention.ledger_gib`."
+            " An earlier backup or export has it"
+        )
     return record.bundle
 
 
