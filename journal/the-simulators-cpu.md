@@ -42,3 +42,7 @@ simulated process for a host's eight ranks. The first two change the product's e
 
 A slice twice as large saturated the three cores, and so did two slices side by side. Deciders then took at least three times their usual CPU for the rest of the
 run, and a dead GPU was named after 7 s. So lateness still feeds itself, through probes and reports.
+
+## The second attempt
+
+The slice hides whatever grows with the job. So the question for one borrowed 32-core machine is: where does the CPU of a pack of the whole main job go, and what do the changes below take off it?

@@ -8,6 +8,7 @@ time 0. Order does not matter, so the histories of several machines merge by con
 import zlib
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from operator import attrgetter
 from pathlib import Path
 from typing import Literal, Self, TypeVar, cast
 
@@ -310,6 +311,7 @@ Observation = (
 )  # fmt: skip
 
 _O = TypeVar("_O", bound=_Observation)
+_AT = attrgetter("at_s")
 
 
 class _Header(Struct):
@@ -319,19 +321,23 @@ class _Header(Struct):
 class History:
     def __init__(self, observations: Iterable[Observation] = ()) -> None:
         self._by_type: dict[type, list[Observation]] = defaultdict(list)
+        self._sorted: dict[type, tuple[Observation, ...]] = {}
         for observation in observations:
             self.add(observation)
 
     def add(self, observation: Observation) -> None:
         self._by_type[type(observation)].append(observation)
+        self._sorted.pop(type(observation), None)
 
     def of(self, kind: type[_O]) -> list[_O]:
         """The observations of one type, earliest first."""
-        return cast(list[_O], sorted(self._by_type.get(kind, ()), key=lambda seen: seen.at_s))
+        if kind not in self._sorted:
+            self._sorted[kind] = tuple(sorted(self._by_type.get(kind, ()), key=_AT))
+        return cast(list[_O], list(self._sorted[kind]))
 
     def __iter__(self) -> Iterator[Observation]:
         everything = (seen for group in self._by_type.values() for seen in group)
-        return iter(sorted(everything, key=lambda seen: seen.at_s))
+        return iter(sorted(everything, key=_AT))
 
     @property
     def zero_s(self) -> float:

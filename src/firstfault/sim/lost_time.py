@@ -118,4 +118,4 @@ def _undisturbed(run: Run, before: Step, after: Step) -> bool:
         hit for hit in run.faults.values() if hit.at_s <= after.at_s and before.at_s <= hit.until_s
     )
     struck = {host for hit in acting for host in hit.targets}
-    return not struck or struck.isdisjoint(view.places(run.job))
+    return not struck or struck.isdisjoint(run.places(view))

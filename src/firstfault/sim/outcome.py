@@ -150,7 +150,7 @@ def conclude(scenario: Scenario, history: seen.History) -> Outcome:
         step_members=[run.strength(step.members) for step in run.steps],
         step_batches=[run.batches_in(step) for step in run.steps],
         cost=_cost(run, lag),
-        events=Events(run.offered, count(run.acknowledged), count(run.lost)),
+        events=Events(run.offered, run.acknowledged_events, count(run.lost)),
         final=Final(
             run.strength(run.final_replicas),
             sorted(set(run.holders.values()), key=natural),

@@ -144,7 +144,7 @@ class Timeline:
 
     def _first_from(self, what: seen.Milestone, view: View) -> Times:
         """A host may skip a view. One that was not in the job then is left out."""
-        holders = view.places(self._run.job)
+        holders = self._run.places(view)
         replica, ranks_at = self._run.topology.replica, self._run.topology.ranks_at
         times: Times = {}
         for number in sorted(self._passed[what], reverse=True):

@@ -60,7 +60,7 @@ def delays_s(run: Run) -> Iterator[tuple[str, float]]:
 def _struck(run: Run, hit: Injected, at_s: float) -> set[int]:
     """The replicas that then had processes on its hosts."""
     view = next((made.before for made in run.decisions if made.at_s > at_s), run.view)
-    places = view.places(run.job)
+    places = run.places(view)
     if isinstance(hit.fault, faults.PathBlackhole) and not places.keys() >= set(hit.targets):
         return set()  # nothing is sent to a host that has left the job
     return served(run, view, hit.targets).difference(view.parked)

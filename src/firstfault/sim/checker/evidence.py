@@ -31,7 +31,7 @@ def enough_traffic(run: Run) -> Iterator[str]:
     stated = run.scenario.storm.events if stormed else 0
     if run.printed < stated * MIN_SHARE_OF_STORM:
         yield f"hosts printed {run.printed:,} lines of a storm of {stated:,}"
-    acknowledged = count(run.acknowledged)
+    acknowledged = run.acknowledged_events
     if acknowledged < run.printed * MIN_SHARE_OF_STORM and not _ingest_stayed_cut(run):
         yield f"{acknowledged:,} events were acknowledged of {run.printed:,} lines printed"
 

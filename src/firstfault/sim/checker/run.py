@@ -4,14 +4,17 @@ Every time here is on the scenario's clock: seconds since the first committed st
 """
 
 import math
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterable, Sized
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import accumulate
 
 from firstfault import records
 from firstfault.attribution import bundle
 from firstfault.attribution.verdict import Verdict
+from firstfault.evidence.events import Event
 from firstfault.job.topology import Topology
 from firstfault.job.view import View
 from firstfault.recovery.state import JobState
@@ -61,6 +64,10 @@ class Judgement:
     def bundle(self) -> bundle.Bundle:
         return bundle.decode(self.packed)
 
+    @cached_property
+    def events(self) -> list[Event]:
+        return list(self.bundle.contents().values())
+
 
 @dataclass(frozen=True)
 class Step:
@@ -97,6 +104,7 @@ class Run:
         self.decisions: list[Decision] = []
         self.views = {0: View()}
         self.view = View()
+        self._places: dict[tuple[tuple[int, str], ...], dict[str, int]] = {}
         self.unfoldable = ""  # why the records after `decisions` make no sense, if they do not
         self._fold()
 
@@ -142,6 +150,48 @@ class Run:
             if paused.at_s <= at_s
             and not any(paused.until_s < step.at_s < at_s for step in self.steps)
         ]
+
+    def places(self, view: View) -> dict[str, int]:
+        """Each holder's place. It goes through every host, so it is kept for each set of moves."""
+        if (moves := tuple(view.moved.items())) not in self._places:
+            self._places[moves] = view.places(self.job)
+        return self._places[moves]
+
+    def noticed_s(self, event: Event, by_s: float) -> float:
+        """When that event's rank had last noticed trouble in that epoch. Infinite if never."""
+        times_s = (
+            each.at_s - self.zero_s
+            for each in self._noticed.get(event.host, ())
+            if (each.rank, each.epoch) == (event.rank, event.epoch)
+        )
+        return max((at_s for at_s in times_s if at_s <= by_s), default=math.inf)
+
+    @cached_property
+    def _noticed(self) -> dict[str, list[seen.Noticed]]:
+        by_host = defaultdict(list)
+        for noticed in self.history.of(seen.Noticed):
+            by_host[noticed.host].append(noticed)
+        return by_host
+
+    def starved(self, by_s: float) -> dict[int, tuple[float, float]]:
+        """For each replica, the start and end of the starvation that had begun and ends last."""
+        return {
+            replica: latest[begun - 1]
+            for replica, (starts_s, latest) in self._starvations.items()
+            if (begun := bisect_right(starts_s, by_s))
+        }
+
+    @cached_property
+    def _starvations(self) -> dict[int, tuple[list[float], list[tuple[float, float]]]]:
+        spans = defaultdict(list)
+        for starved in self.history.of(seen.Starved):
+            until_s = starved.at_s - self.zero_s
+            for rank in starved.ranks:
+                spans[self.topology.replica(rank)].append((until_s - starved.for_s, until_s))
+        return {
+            replica: ([at_s for at_s, _ in ordered], list(accumulate(ordered, _later_to_end)))
+            for replica, ordered in zip(spans, map(sorted, spans.values()), strict=True)
+        }
 
     def hosts_of(self, replica: int, view: View) -> set[str]:
         return {view.holder(self.job, place) for place in self.topology.places_of(replica)}
@@ -264,10 +314,18 @@ class Run:
         return sum(offered.lines for offered in self.history.of(seen.Offered))
 
     @cached_property
+    def acknowledged_events(self) -> int:
+        return count(self.acknowledged)
+
+    @cached_property
     def offered(self) -> int:
         """Events that hosts produced. A line that an agent never got to read still counts."""
         spooled = sum(spooled.events for spooled in self.history.of(seen.Spooled))
-        return max(spooled, self.printed, count(self.acknowledged))
+        return max(spooled, self.printed, self.acknowledged_events)
+
+
+def _later_to_end(one: tuple[float, float], other: tuple[float, float]) -> tuple[float, float]:
+    return other if other[1] > one[1] else one
 
 
 def count(batches: set[seen.Receipt]) -> int:

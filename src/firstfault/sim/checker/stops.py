@@ -6,8 +6,9 @@ the management network and a pause that all replicas share stop nothing.
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from itertools import islice
 
 from firstfault import records
 from firstfault.sim import faults
@@ -24,7 +25,7 @@ from firstfault.sim.checker.verdicts import (
     longest_pass_s,
     served,
 )
-from firstfault.sim.history import Disturbed, Exited, Starved
+from firstfault.sim.history import Disturbed, Exited
 
 # A replica has shown that a fault is behind it once it has committed this many steps. The first
 # may be one that was already decided when the fault began.
@@ -46,7 +47,7 @@ def needless_sit_outs(run: Run) -> list[tuple[Decision, int]]:
         (made, replica)
         for made in run.decisions
         if isinstance(made.record, records.SitOut)
-        for replica in sorted(set(made.record.replicas) - _stopped(run, made))
+        for replica in sorted(set(made.record.replicas) - _stopped(run, made, made.record.replicas))
     ]
 
 
@@ -56,7 +57,7 @@ def only_the_stopped_are_dropped(run: Run) -> Iterator[str]:
     for made, plan in run.plans:
         if plan.trigger in ("operator", "eviction"):
             continue
-        stopped = _stopped(run, made)
+        stopped = _stopped(run, made, range(run.job.dp))
         if plan.scope == "full":
             if not stopped:
                 yield f"the job was restarted at {made.at_s:.1f} s, though no replica had stopped"
@@ -136,13 +137,14 @@ def stopped_until_s(run: Run, made: Decision, replica: int) -> float:
     return min([max((stop.until_s for stop in stops), default=made.at_s), *plans_s])
 
 
-def _stopped(run: Run, made: Decision) -> set[int]:
-    """The replicas that had stopped when this was decided, and had not recovered since."""
+def _stopped(run: Run, made: Decision, among: Iterable[int]) -> set[int]:
+    """Those, or any tied to them, that had stopped when this was decided, and not recovered."""
+    tied = run.topology.closure(among)
     stopped = {
         replica
         for stop in _stops(run, made)
         if stop.at_s <= made.at_s
-        for replica in stop.replicas
+        for replica in stop.replicas & tied
         if not _recovered(run, replica, stop, made.at_s)
     }
     return run.topology.closure(stopped)
@@ -186,10 +188,9 @@ def _stops(run: Run, made: Decision) -> Iterator[_Stop]:
             yield _Stop({replica}, exited.at_s - run.zero_s, math.inf)
     for outside in run.history.of(Disturbed):
         yield _Stop(served(run, made.before, outside.hosts), -math.inf, math.inf)
-    for starved in run.history.of(Starved):
-        until_s = starved.at_s - run.zero_s
-        replicas = {run.topology.replica(rank) for rank in starved.ranks}
-        yield _Stop(replicas, until_s - starved.for_s, until_s)
+    # A replica that has recovered from the one that ends last has recovered from the others.
+    for replica, (at_s, until_s) in run.starved(made.at_s).items():
+        yield _Stop({replica}, at_s, until_s)
 
 
 def _stalled_since_s(run: Run, stall: Injected) -> float:
@@ -221,5 +222,5 @@ def _recovered(run: Run, replica: int, stop: _Stop, by_s: float) -> bool:
     since_s = stop.until_s
     if any(since_s < made.at_s < by_s and replica in plan.replicas for made, plan in run.plans):
         return True
-    trained = sum(since_s < step.at_s < by_s and replica in step.members for step in run.steps)
-    return trained >= STEPS_TO_SHOW_RECOVERY and not stop.needs_restart
+    trained = (s for s in run.steps if since_s < s.at_s < by_s and replica in s.members)
+    return any(islice(trained, STEPS_TO_SHOW_RECOVERY - 1, None)) and not stop.needs_restart
