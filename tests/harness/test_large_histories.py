@@ -9,8 +9,8 @@ import pytest
 
 from firstfault.config.loading import validate
 from firstfault.sim import history as seen
-from firstfault.sim import outcome
 from firstfault.sim.bench import job as bench
+from firstfault.sim.checker import check
 from firstfault.sim.checker.run import Run
 from firstfault.sim.scenario import Scenario
 from firstfault.sim.virtual.run import run
@@ -20,7 +20,7 @@ ADDED = 2000
 
 @pytest.fixture(scope="module")
 def played():
-    tables = bench.with_faults({"storm": {"events": 20}}, ["gpu_fatal"], 12, "none", seed=1)
+    tables = bench.with_faults({"storm": {"events": 20}}, ["gpu_fatal"], 4, "none", seed=1)
     return (scenario := validate(tables, Scenario)), run(scenario)
 
 
@@ -35,7 +35,7 @@ def starvations(scenario, history, count):
 
 def calls_to_judge(scenario, observations):
     history, profile = seen.History(observations), cProfile.Profile()
-    profile.runcall(outcome.conclude, scenario, history)
+    profile.runcall(check, scenario, history)
     return pstats.Stats(profile).total_calls
 
 

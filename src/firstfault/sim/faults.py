@@ -141,6 +141,13 @@ class SwitchDown(_Fault):
     kind: Literal["switch_down"]
 
 
+class SlowLink(_Fault):
+    """Training traffic through a host's port, or out of a rack, takes longer. Nothing is logged."""
+
+    kind: Literal["slow_link"]
+    factor: float = Field(default=4.0, ge=1, allow_inf_nan=False)
+
+
 class Maintenance(_Fault):
     """An operator evicts sound hosts, and releases them when it ends."""
 
@@ -225,6 +232,7 @@ _AnyFault = (
     | NicDown | PathBlackhole | SwitchDown | MgmtPartition | ReporterCrash | TelemetryLag
     | ClockStep | BenignError | LogFlood | CommonCause | StaleRejoin | StorageWait
     | WrongNumbers | BadBatch | CoordCrash | CoordStall | CoordPartition | Maintenance
+    | SlowLink
 )  # fmt: skip
 KINDS: dict[str, type[Table]] = {
     get_args(table.model_fields["kind"].annotation)[0]: table for table in get_args(_AnyFault)

@@ -52,20 +52,32 @@ class Goodput:
 
     def share(self) -> float | None:
         """There is none until some time has passed since the first step."""
-        run, step, kept = self._run, self.step, final_steps(self._run)
+        step, kept = self.step, final_steps(self._run)
         if len(kept) < 2:
             return None
-        paid = (kept[-1].step - 1) // PATROL_STEPS * self._workload.checks_numbers
-        lost_s = (self._lag.total_s() or 0.0) - paid * HELD_PASSES * self._pass_s
+        lost_s = (self._lag.total_s() or 0.0) + self._unpaid_s(kept, since=1)
+        return self._trained(kept) * step.plain_s / ((kept[-1].step - 1) * sum(step) + lost_s)
+
+    def cost_s(self, steps: list[Step]) -> float:
+        """What these steps lost after the first, in time and in batches, as the job's time."""
+        short_s = (len(steps) - 1 - self._trained(steps)) * sum(self.step)
+        return self._lag.growth_s(steps) + self._unpaid_s(steps, since=steps[0].step) + short_s
+
+    def _unpaid_s(self, steps: list[Step], since: int) -> float:
+        """What real joiners take beyond simulated ones, less patrols that `step` has already."""
+        patrols = (steps[-1].step - 1) // PATROL_STEPS - (since - 1) // PATROL_STEPS
+        paid_s = patrols * self._workload.checks_numbers * HELD_PASSES * self._pass_s
+        join_s = self._workload.costs.weights_s * (SHARED_PORT_FACTOR - 1)
+        return sum(map(bool, _joiners(steps))) * join_s - paid_s
+
+    def _trained(self, steps: list[Step]) -> float:
+        """The batches of those after the first, in whole steps."""
+        run = self._run
         whole = run.job.seats * (run.scenario.job.microbatches or 1)
-        joiners = _joiners(kept)
-        unpaid_s = self._workload.costs.weights_s * (SHARED_PORT_FACTOR - 1)
-        lost_s += sum(map(bool, joiners)) * unpaid_s
         # A real joiner first repeats a twin's batch. So does a simulated one, in these jobs.
         has_them = run.global_batches or run.job.standby or self._workload.checks_numbers
-        witnesses = 0 if has_them else sum(joiners)
-        batches = sum(map(run.batches_in, kept[1:])) - witnesses
-        return batches / whole * step.plain_s / ((kept[-1].step - 1) * sum(step) + lost_s)
+        witnesses = 0 if has_them else sum(_joiners(steps))
+        return (sum(map(run.batches_in, steps[1:])) - witnesses) / whole
 
     def _elastic_step(self) -> StepTime:
         scenario, lag, costs = self._run.scenario, self._lag, self._workload.costs

@@ -14,7 +14,11 @@ from firstfault.config.loading import read_toml, validate
 from firstfault.config.writing import dump_toml
 from firstfault.sim import history, outcome
 from firstfault.sim.bench import job as bench
+from firstfault.sim.bench import mix
 from firstfault.sim.bench.spread import spread_ms
+from firstfault.sim.bench.tables import goodput_rows
+from firstfault.sim.checker.run import Run
+from firstfault.sim.lost_time import Lag
 from firstfault.sim.processes import layout, run
 from firstfault.sim.processes.director import RunFailed
 from firstfault.sim.scenario import Scenario, load
@@ -35,11 +39,18 @@ from firstfault.sim.virtual import run as virtual
 @click.option(
     "--kind",
     "kinds",
-    type=click.Choice(bench.KINDS),
+    type=click.Choice(bench.KINDS + bench.MORE_KINDS),
     multiple=True,
-    default=bench.KINDS[:4],
-    show_default=True,
+    help=f"Repeatable. [default: {', '.join(bench.KINDS[:4])}; or all of --mix]",
 )
+@click.option(
+    "--mix",
+    "in_the_mix",
+    type=click.IntRange(1, 1000),
+    help="Draw this many faults in a fleet's shares of their kinds, in place of --each.",
+)
+@click.option("--standby", type=click.IntRange(0), help="Standby replicas.")
+@click.option("--microbatches", type=click.IntRange(1), help="A replica's, of a global batch.")
 @click.option(
     "--each",
     type=click.IntRange(1, 1000),
@@ -74,6 +85,9 @@ def job(
     size: str,
     like: Path | None,
     kinds: tuple[str, ...],
+    in_the_mix: int | None,
+    standby: int | None,
+    microbatches: int | None,
     each: int,
     lose: bench.Loss,
     every: int | None,
@@ -95,6 +109,11 @@ def job(
         if like and (trace := load(like).timing.trace):
             base["timing"]["trace"] = str(trace.absolute())  # the drawn scenario lives elsewhere
         seed = secrets.randbits(32) if seed is None else seed
+        asked = {"standby": standby, "microbatches": microbatches}
+        base["job"] = base.get("job", {}) | {k: n for k, n in asked.items() if n is not None}
+        if in_the_mix:
+            kinds, each = tuple(mix.deal(in_the_mix, kinds or tuple(mix.SHARES))), 1
+        kinds = kinds or bench.KINDS[:4]
         tables = bench.with_faults(base, kinds, each, lose, seed, every or 0)
         scenario = validate(tables, Scenario)
         if write:
@@ -133,4 +152,7 @@ def _show(scenario: Scenario, observed: history.History, keep_in: Path | None = 
             mean = f"mean {1000 * fmean(lost_s):.1f} ms"
             click.echo(f"  {'lost time':<24}{spread_ms(lost_s)}, {mean}")
             click.echo(f"  {'replica-steps dropped':<24}{sum(dropped):,}")
+    judged = Run(scenario, observed)
+    for label, figure in goodput_rows(judged, Lag(judged)):
+        click.echo(f"{label}: {figure}")
     conclude(result)

@@ -9,7 +9,7 @@ before the last has been recovered from, each still pays for one storm and one r
 
 import math
 import random
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from itertools import pairwise
 from typing import Any, Literal, NamedTuple
@@ -17,6 +17,7 @@ from typing import Any, Literal, NamedTuple
 from firstfault.config.loading import validate
 from firstfault.job.topology import Topology
 from firstfault.sim.checker.run import Run, Step
+from firstfault.sim.goodput import Goodput
 from firstfault.sim.history import History, Stages
 from firstfault.sim.lost_time import Lag
 from firstfault.sim.outcome import Outcome, VerdictSeen
@@ -26,7 +27,11 @@ from firstfault.sim.scenario import MAX_SPARES, Scenario
 Loss = Literal["none", "kill", "freeze", "some"]
 SOME_LOSSES: tuple[Loss, ...] = ("none", "kill", "none", "none", "freeze")  # for each kind, in turn
 KINDS = ("gpu_fatal", "rank_crash", "gpu_hang", "host_crash", "host_freeze", "nic_down")
-AT_ONCE = ("gpu_fatal", "rank_crash")  # the rest get their verdict at the stall limit
+MORE_KINDS = ("switch_down", "storage_wait", "wrong_numbers", "maintenance", "slow_link")
+# The rest get their plan at the stall limit.
+AT_ONCE = ("gpu_fatal", "rank_crash", "wrong_numbers", "maintenance", "slow_link")
+QUIET = ("maintenance", "slow_link")  # which break nothing, and so bring no storm
+SLOW_LINK_STEPS = 2  # which it lasts, since nothing else would end it
 STAGES = ("notice", "acknowledge", "decide", "commit", "deliver", "regroup")
 COORDINATOR_OUT_S = 5.0
 REAL_TIMING = {"step_s": 10.0, "collective_timeout_s": 600.0, "resync_s": 15.0}
@@ -57,22 +62,24 @@ def with_faults(
 ) -> dict[str, Any]:
     """A scenario with `base`'s job. Each kind's faults hit random hosts, spread evenly over a step.
 
-    They come `every` so many steps, or by default each after the last one's recovery.
+    They come `every` so many steps, or by default each after the last one's recovery. A kind has
+    `each` for each time that it is listed.
     """
     tables = {key: table for key, table in base.items() if key not in ("fault", "expect")}
     scenario = validate(tables | {"job": tables.get("job", {}) | {"spares": MAX_SPARES}}, Scenario)
     job, timing, draw = scenario.spec(), scenario.timing.spec(), random.Random(seed)
     topology = Topology(job)
-    order = [(kind, turn) for kind in kinds for turn in range(each)]
+    counts = Counter([*kinds] * each)
+    order = [(kind, turn) for kind, count in counts.items() for turn in range(count)]
     draw.shuffle(order)
     replicas = draw.sample(range(job.dp), job.dp)
     faults: list[dict[str, Any]] = []
     step, last_step, longest = CALM_STEPS + 1, 0, 0
     for number, (kind, turn) in enumerate(order):
         place = draw.choice(topology.places_of(replicas[number % job.dp]))
-        name, delay_s = f"{kind}.{number}", (turn + draw.random()) / each * timing.step_s
-        when = {"after_step": step, "delay_s": round(delay_s, 3), "storm": True}
-        faults.append({"id": name, "kind": kind, "target": [f"holder:{job.hosts[place]}"]} | when)
+        name, delay_s = f"{kind}.{number}", (turn + draw.random()) / counts[kind] * timing.step_s
+        when = {"after_step": step, "delay_s": round(delay_s, 3), "storm": kind not in QUIET}
+        faults.append({"id": name, "kind": kind} | _what(scenario, kind, job.hosts[place]) | when)
         loss = SOME_LOSSES[turn % len(SOME_LOSSES)] if lose == "some" else lose
         if loss != "none":
             faults.append(_coordinator_loss(name, loss, len(scenario.coordinators)))
@@ -80,18 +87,28 @@ def with_faults(
         out_s = 0.0 if loss == "none" else COORDINATOR_OUT_S
         steps = math.ceil((waits_s + max(timing.resync_s, out_s) + 2) / timing.step_s) + 3
         last_step, longest = max(last_step, step + steps + CALM_STEPS), max(longest, steps)
-        step += every or steps + CALM_STEPS
+        drags = SLOW_LINK_STEPS + 2 if kind == "slow_link" else 0  # which is its own cost
+        step += max(every, drags) if every else steps + CALM_STEPS
     # Each fault takes one host out for good, and each swap under way borrows a replica's worth.
     under_way = math.ceil(longest / every) if every else 1
     spares = len(order) + (under_way + 1) * len(topology.places_of(0)) + scenario.job.standby_hosts
+    spares += counts["switch_down"] * scenario.job.hosts_per_rack
+    plans = len(order) - counts["slow_link"]
     return tables | {
         "name": "bench",
         "seed": seed,
         "duration_s": math.ceil(last_step * timing.step_s),  # at least: it waits for its faults
         "job": tables.get("job", {}) | {"spares": spares},
         "fault": faults,
-        "expect": {"plans": [len(order)] * 2, "full_restarts": [0, 0], "final_replicas": job.seats},
+        "expect": {"plans": [plans] * 2, "full_restarts": [0, 0], "final_replicas": job.seats},
     }
+
+
+def _what(scenario: Scenario, kind: str, host: str) -> dict[str, Any]:
+    if kind == "switch_down":
+        return {"target": [rack for rack, hosts in scenario.racks.items() if host in hosts]}
+    lasts = {"for_s": SLOW_LINK_STEPS * scenario.timing.step_s} if kind == "slow_link" else {}
+    return {"target": [f"holder:{host}"]} | lasts
 
 
 def _coordinator_loss(of: str, lose: Loss, coordinators: int) -> dict[str, Any]:
@@ -118,6 +135,14 @@ def charges(scenario: Scenario, history: History) -> dict[str, Charge]:
         name: Charge(lag.growth_s(steps), run.dropped(steps[1:]))
         for name, steps in charged_steps(run).items()
     }
+
+
+def costs_s(run: Run, goodput: Goodput) -> dict[str, list[float]]:
+    """By kind, what each fault cost in time and in batches together."""
+    costs = defaultdict(list)
+    for name, steps in charged_steps(run).items():
+        costs[run.scenario.fault(name).kind].append(goodput.cost_s(steps))
+    return costs
 
 
 def charged_steps(run: Run) -> dict[str, list[Step]]:

@@ -6,6 +6,7 @@ that policy adds counts in it. Times are in seconds since the fault.
 """
 
 import math
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterable
 from functools import cached_property
@@ -54,6 +55,7 @@ class Timeline:
         for chosen in run.history.of(seen.Chosen):
             self._chosen[chosen.slot].append(chosen)
         self._noticed = run.history.of(seen.Noticed)
+        self._noticed_s = [each.at_s - run.zero_s for each in self._noticed]
         self.machine_of = {
             name: placed.machine for placed in run.history.of(seen.Placed) for name in placed.names
         }
@@ -134,8 +136,8 @@ class Timeline:
 
     def _symptoms(self, from_s: float, to_s: float) -> Times:
         zero_s = self._run.zero_s
-        within = (each for each in self._noticed if from_s <= each.at_s - zero_s <= to_s)
-        return {each.host: each.at_s - zero_s for each in reversed(list(within))}
+        first, last = bisect_left(self._noticed_s, from_s), bisect_right(self._noticed_s, to_s)
+        return {each.host: each.at_s - zero_s for each in reversed(self._noticed[first:last])}
 
     def _stormed(self, hit: Injected) -> Times:
         if hit.at_s + STORM_S > self._run.end_s:

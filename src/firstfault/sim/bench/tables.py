@@ -6,10 +6,12 @@ from itertools import pairwise
 from statistics import fmean, median
 
 from firstfault.sim import history as seen
-from firstfault.sim.bench.job import charged_steps
+from firstfault.sim.bench import mix
+from firstfault.sim.bench.job import charged_steps, costs_s
 from firstfault.sim.bench.phases import PHASES, Recovery, Timeline
 from firstfault.sim.bench.spread import quantile, quantile_of_buckets
 from firstfault.sim.checker.run import Run
+from firstfault.sim.goodput import Goodput
 from firstfault.sim.lost_time import Lag
 from firstfault.sim.physical.storm import shares
 from firstfault.sim.processes.kernel import AGENTS, RANKS
@@ -40,6 +42,12 @@ _STATES = {
     "Idle": ("idle",),
 }
 
+_GATHERED = (
+    "Named", "Lost", "Lateness taken off that", "Lost in steps with a new view", "Limit",
+    "Replica-steps dropped",
+)  # fmt: skip
+_DEAD = ("gpu_fatal", "rank_crash", "host_crash", "nic_down")
+
 _Window = tuple[float, float]
 _Row = Sequence[str]
 
@@ -50,6 +58,8 @@ def tables(scenario: Scenario, history: seen.History) -> str:
     report = _Report(Run(scenario, history))
     parts = {
         "Faults, in seconds": report.faults(),
+        "Each kind's mean and worst, in seconds": report.kinds(),
+        "Goodput": report.goodput(),
         "Seconds until half, 90% and all had finished (and the limit)": report.phases(),
         "Single requests, in ms": report.requests(),
         "What ranks did in a step, in seconds": report.ranks(),
@@ -60,10 +70,25 @@ def tables(scenario: Scenario, history: seen.History) -> str:
     return "\n".join(f"**{title}**\n\n{_markdown(rows)}\n" for title, rows in parts.items())
 
 
+def goodput_rows(run: Run, lag: Lag) -> Iterator[tuple[str, str]]:
+    goodput = Goodput(run, lag)
+    step, costs, share = goodput.step, costs_s(run, goodput), goodput.share()
+    parts = (f"{name.removesuffix('_s')} {part:z.3f}" for name, part in step._asdict().items())
+    yield "A calm step", f"{sum(step):.3f} s: {', '.join(parts)}"
+    means = (f"{kind} {fmean(each):z.2f}" for kind, each in sorted(costs.items()))
+    yield "A fault's mean cost in time and batches, s", ", ".join(means) or "-"
+    yield "This run's own goodput", "-" if share is None else f"{share:.2%}"
+    if found := mix.estimate(step, costs):
+        each = f"{found.fault_s:z.2f} s each"
+        yield f"At {mix.FAULTS_AN_HOUR} faults an hour, of {each}", f"{found.goodput:.2%}"
+        yield "The same without the calm step's unexplained part", f"{found.without_lateness:.2%}"
+        yield "Kinds of the mix that those two leave out", ", ".join(found.left_out) or "none"
+
+
 class _Report:
     def __init__(self, run: Run) -> None:
         self._run, self._timeline = run, Timeline(run)
-        self._recoveries = self._timeline.recoveries
+        self._recoveries, self._lag = self._timeline.recoveries, Lag(run)
         self._kinds: dict[str, list[Recovery]] = defaultdict(list)
         for recovery in self._recoveries:
             self._kinds[recovery.hit.fault.kind].append(recovery)
@@ -83,7 +108,7 @@ class _Report:
             "Fault", "Into its step", "Named", "Back", "Replica-steps dropped", "Lost",
             "Lateness taken off that", "Lost in steps with a new view", "Limit",
         )  # fmt: skip
-        lag = Lag(self._run)
+        lag = self._lag
         charged, usual_s = charged_steps(self._run), median(self._calm_s.values() or [0.0])
         for each in self._recoveries:
             steps = charged[each.hit.fault.id]
@@ -99,6 +124,26 @@ class _Report:
                 f"{sum(changed_s) - len(changed_s) * usual_s:z.2f}",
                 f"{each.lost_limit_s:.2f}",
             )
+
+    def kinds(self) -> Iterator[_Row]:
+        """The rows of `faults`, gathered."""
+        head, *rows = self.faults()
+        columns = [head.index(name) for name in _GATHERED]
+        yield "Kind", *_GATHERED
+        groups = {kind: [kind] for kind in self._kinds} | {
+            "Dead GPUs, hosts and ports": list(_DEAD)
+        }
+        for label, kinds in groups.items():
+            if own := [row for row in rows if self._run.scenario.fault(row[0]).kind in kinds]:
+                cells = ([float(row[at]) for row in own if row[at] != "-"] for at in columns)
+                figures = (
+                    f"{fmean(each):z.2f}, {max(each):z.2f}" if each else "-" for each in cells
+                )
+                yield f"{label} ({len(own)})", *figures
+
+    def goodput(self) -> Iterator[_Row]:
+        yield "What", "Figure"
+        yield from goodput_rows(self._run, self._lag)
 
     def phases(self) -> Iterator[_Row]:
         """With several faults of a kind, medians over them, but the very last of all."""

@@ -13,6 +13,7 @@ from msgspec import Struct
 from firstfault.sim import faults
 from firstfault.sim.faults import Fault
 from firstfault.sim.physical.injector import Change
+from firstfault.sim.physical.links import Links
 from firstfault.sim.scenario import Scenario
 
 Deed = Literal[
@@ -124,6 +125,7 @@ class Physics:
         self._active: dict[str, list[tuple[Fault, Change]]] = {}  # by target
         # Targets whose training network some fault affects, so that most messages skip the rules.
         self.cut: set[str] = set()
+        self.links = Links(scenario)
 
     def apply(self, change: Change) -> list[Act]:
         """Applying a change twice does nothing."""
@@ -131,6 +133,10 @@ class Physics:
             return []
         self._applied.add((change.fault, change.stage))
         fault = self._scenario.fault(change.fault)
+        if isinstance(fault, faults.SlowLink) and change.stage == "begin":
+            self.links.begin(fault, change.targets)
+        elif isinstance(fault, faults.SlowLink):
+            self.links.end(fault)
         acts: list[Act] = []
         for name in change.targets:
             if change.stage == "begin":

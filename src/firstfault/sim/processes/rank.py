@@ -66,6 +66,7 @@ class RankShell:
             process=secrets.randbits(62), host=assignment.host, now=self._clock.now(),
             workload=around.setting.workload, cascade_s=self._scenario.clock.cascade_ms / 1000,
         )  # fmt: skip
+        self._core.use_links(around.physics.links)
         self._alarm, self._due_s = Alarm(self._wake), self._core.wake_at
         self._gpu = gpu_address(assignment.local_rank)
         is_timed = self._client and assignment.local_rank == job.ranks_per_host - 1

@@ -20,6 +20,7 @@ from firstfault.rank.driver.effects import Fenced
 from firstfault.rank.driver.messages import News
 from firstfault.rank.fence import Sender
 from firstfault.rank.progress import Progress
+from firstfault.sim.physical.links import Links
 from firstfault.sim.rank.background import Background
 from firstfault.sim.rank.checks import Checks, Error, Size
 from firstfault.sim.rank.device import Device
@@ -58,7 +59,7 @@ class Rank:
         self._driver = self._process.driver
         if workload.checks_numbers:
             self._process.checks = Checks(self._process.topology, self.sender)
-        self._device = Device(self._process)
+        self._device = Device(self._process, workload.costs.traffic_s)
         self._background = Background(self._process, workload)
         self._trainer = Trainer(self._process, self._device, workload)
         self._work = self._trainer.run()
@@ -213,6 +214,9 @@ class Rank:
     def slow(self, factor: float, now: Now) -> list[Effect]:
         self._trainer.slowdown = factor
         return self._resume(now)
+
+    def use_links(self, links: Links) -> None:
+        self._process.links = links
 
     def miscalculate(self, error: Error | None) -> None:
         if self._process.checks:

@@ -16,6 +16,9 @@ FORM_S, MAX_FORM_SHARE = 0.7, 0.35
 # Estimated from the port's rate: a ring's two passes over the gradients, one over the state, and
 # one over the weights, without which a joiner cannot start.
 SUM_S, COPY_S, WEIGHTS_S = 0.24, 0.88, 0.12
+# Estimated: what a step sends inside its replica, by kind of channel. Its passes' times hold that,
+# so only a slow link adds to them.
+TRAFFIC_S = {"tp": SUM_S, "pp": 0.05}
 # Estimated: a real joiner's weights come by TCP, so all eight ranks' through one port. Goodput is
 # charged the difference at each rejoin. Lost time is not.
 SHARED_PORT_FACTOR = 8
@@ -44,6 +47,10 @@ class Costs(NamedTuple):
     copy_s: float
     weights_s: float  # the first part of `copy_s`
     save_s: float  # for which a checkpoint holds the job
+
+    def traffic_s(self, kind: str) -> float:
+        """A step's, on one channel of this kind."""
+        return self.sum_s * (1.0 if kind == "dp" else TRAFFIC_S.get(kind, 0.0) / SUM_S)
 
     @classmethod
     def of(cls, step_s: float) -> "Costs":

@@ -7,13 +7,14 @@
 5. An unchanged script gives up at the time-out too, and its watchdog aborts the process.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from math import inf
 from signal import SIGABRT
 
 from msgspec import Struct
 
 from firstfault.evidence.positions import Op
+from firstfault.job.channels import label
 from firstfault.rank.routes import Address, Route, address
 from firstfault.sim.rank.effects import Post
 from firstfault.sim.rank.messages import Chunk, Reset, own_groups
@@ -38,7 +39,8 @@ class Planned(Struct, frozen=True, gc=False):
 
 
 class Device:
-    def __init__(self, process: Process) -> None:
+    def __init__(self, process: Process, traffic_s: Callable[[str], float]) -> None:
+        self._traffic_s = traffic_s
         self._process, self.groups = process, own_groups(process.sender.generation)
         self.done: dict[str, int] = {}
         self.enqueued = 0  # of the current queue
@@ -127,6 +129,8 @@ class Device:
             value = parts[parent]
         if route.down:
             self._post(route.down, key, value)
+        if process.links and process.links.slow:
+            yield from self._await_slow_link(planned)
         if process.device_dead:
             self._enqueue(MAX_AHEAD)
             process.changes += 1
@@ -138,6 +142,12 @@ class Device:
         self._enqueue(self._ahead)
         process.move()
         return value
+
+    def _await_slow_link(self, planned: Planned) -> Work[None]:
+        process, channel = self._process, planned.route.channel
+        factor = process.slowdown_of(channel, process.routes.view)
+        late_s = (factor - 1) * self._traffic_s(label(channel)) / max(1, planned.per_step)
+        yield from process.sleep_until(process.now.mono_s + late_s)
 
     def _op(self, index: int) -> Op:
         planned = self._queue[index]

@@ -10,7 +10,7 @@ from typing import TypeVar
 
 from firstfault.effects import Now
 from firstfault.evidence.positions import RankState
-from firstfault.job.channels import label
+from firstfault.job.channels import label, members
 from firstfault.job.spec import Job
 from firstfault.job.topology import Topology
 from firstfault.job.view import View
@@ -19,6 +19,8 @@ from firstfault.rank.driver.core import Driver
 from firstfault.rank.driver.messages import Part, Word
 from firstfault.rank.fence import Sender
 from firstfault.rank.progress import START_ALLOWANCE_S
+from firstfault.rank.routes import address
+from firstfault.sim.physical.links import Links
 from firstfault.sim.rank.batches import Batches
 from firstfault.sim.rank.checks import Checks
 from firstfault.sim.rank.effects import Effect, Exit, Loaded, Log, Post, Refused, StepPhase
@@ -63,6 +65,7 @@ class Process:
         self.device_dead = False
         self.mismatches = False  # the next collective that it enqueues is the wrong one
         self.holds_at: StepPhase | None = None
+        self.links: Links | None = None
         self.exited = False
         # Published for the agent.
         self.state: RankState = "loading"
@@ -76,6 +79,15 @@ class Process:
     @property
     def stuck(self) -> bool:
         return bool(self.hung) or self.device_dead
+
+    def slowdown_of(self, channel: str, view: View) -> float:
+        """How many times as long that channel's traffic takes, for its slowest link."""
+        if not (self.links and self.links.slow):
+            return 1.0
+        topology, is_across = self.topology, label(channel) == "dp"
+        ranks = (r for r in members(channel) if not is_across or view.trains(topology.replica(r)))
+        hosts = (address(topology, view, rank)[0] for rank in ranks)
+        return self.links.factor((channel, view.number), hosts)
 
     def move(self) -> None:
         self.moved_at = self.now.mono_s

@@ -112,7 +112,8 @@ class Twins:
             return
         counts = process.batches.counts(present)
         total *= counts and self._driver.replica not in left_out
-        yield from self._spend(self._reduce_s)
+        late_s = (process.slowdown_of(route.channel, self.view) - 1) * self._costs.sum_s
+        yield from self._spend(self._reduce_s + late_s)
         if process.checks and not (route.ends or process.checks.may_train_alone(asked.step)):
             process.die_of(f"RuntimeError: {ALONE}")
             return
@@ -190,7 +191,7 @@ class Twins:
         weights = process.weights if asked.share == 0 else 0
         parts = (costs.weights_s, weights), (costs.copy_s - costs.weights_s, 0)
         for seq, (takes_s, value) in enumerate(parts):
-            yield from self._spend(takes_s)
+            yield from self._spend(takes_s * process.slowdown_of(channel, self.view))
             while process.device_dead:
                 yield inf
             rest = None if seq or asked.share else process.dump_rest()

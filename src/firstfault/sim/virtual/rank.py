@@ -57,6 +57,7 @@ class RankProcess(Process):
             workload=world.workload,
             cascade_s=world.scenario.clock.cascade_ms / 1000,
         )
+        self.core.use_links(world.physics.links)
         self._state = self.core.state
         self.checked_by: set[int] = set()  # the twins that have answered it, for the oracle
         self._noticed_s = -1.0
