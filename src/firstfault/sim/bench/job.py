@@ -31,7 +31,8 @@ MORE_KINDS = ("switch_down", "storage_wait", "wrong_numbers", "maintenance", "sl
 # The rest get their plan at the stall limit.
 AT_ONCE = ("gpu_fatal", "rank_crash", "wrong_numbers", "maintenance", "slow_link")
 QUIET = ("maintenance", "slow_link")  # which break nothing, and so bring no storm
-SLOW_LINK_STEPS = 2  # which it lasts, since nothing else would end it
+# No plan mends these two, so they end by themselves.
+SLOW_LINK_STEPS, STORAGE_LIMITS = 2, 1.2  # the latter in stall limits
 STAGES = ("notice", "acknowledge", "decide", "commit", "deliver", "regroup")
 COORDINATOR_OUT_S = 5.0
 REAL_TIMING = {"step_s": 10.0, "collective_timeout_s": 600.0, "resync_s": 15.0}
@@ -93,22 +94,26 @@ def with_faults(
     under_way = math.ceil(longest / every) if every else 1
     spares = len(order) + (under_way + 1) * len(topology.places_of(0)) + scenario.job.standby_hosts
     spares += counts["switch_down"] * scenario.job.hosts_per_rack
-    plans = len(order) - counts["slow_link"]
+    most = len(order) - counts["slow_link"]
+    plans = [most - counts["storage_wait"], most]
     return tables | {
         "name": "bench",
         "seed": seed,
         "duration_s": math.ceil(last_step * timing.step_s),  # at least: it waits for its faults
         "job": tables.get("job", {}) | {"spares": spares},
         "fault": faults,
-        "expect": {"plans": [plans] * 2, "full_restarts": [0, 0], "final_replicas": job.seats},
+        "expect": {"plans": plans, "full_restarts": [0, 0], "final_replicas": job.seats},
     }
 
 
 def _what(scenario: Scenario, kind: str, host: str) -> dict[str, Any]:
     if kind == "switch_down":
         return {"target": [rack for rack, hosts in scenario.racks.items() if host in hosts]}
-    lasts = {"for_s": SLOW_LINK_STEPS * scenario.timing.step_s} if kind == "slow_link" else {}
-    return {"target": [f"holder:{host}"]} | lasts
+    lasts_s = {
+        "slow_link": SLOW_LINK_STEPS * scenario.timing.step_s,
+        "storage_wait": STORAGE_LIMITS * scenario.timing.spec().stall_limit_s,
+    }
+    return {"target": [f"holder:{host}"]} | ({"for_s": lasts_s[kind]} if kind in lasts_s else {})
 
 
 def _coordinator_loss(of: str, lose: Loss, coordinators: int) -> dict[str, Any]:
