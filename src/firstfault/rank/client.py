@@ -52,7 +52,7 @@ class RankClient:
     def publish(self, progress: Progress) -> None:
         """Costs no system call, unless it has news that should not wait for a heartbeat."""
         gpu = progress.gpu or self._gpu.address(progress)
-        self._board.write(replace(progress, gpu=gpu) if gpu else progress)
+        self._board.write(replace(progress, gpu=gpu) if gpu != progress.gpu else progress)
         standing = (progress.state, progress.trained)
         if standing != self._standing:
             self._standing = standing

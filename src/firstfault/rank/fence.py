@@ -40,12 +40,15 @@ class Fence:
             rank: owner for rank, owner in self._owners.items() if not self._outdated(owner)
         }
 
+    def knows(self, sender: Sender) -> bool:
+        """Whether it has already been let act, and still may."""
+        return self._owners.get(sender.rank) == sender
+
     def refuse(self, sender: Sender) -> str:
         """Counts a refusal and returns its reason, or returns "" if the sender may act."""
-        owner = self._owners.get(sender.rank)
-        if owner == sender:
+        if self.knows(sender):
             return ""
-        reason = self._outdated(sender)
+        owner, reason = self._owners.get(sender.rank), self._outdated(sender)
         if not reason and owner is not None and owner.generation >= sender.generation:
             reason = f"rank {sender.rank} is another process, of generation {owner.generation}"
         if reason:

@@ -188,9 +188,9 @@ class Physics:
         return not any(isinstance(fault, stopping) for fault, _ in self._active.get(host, ()))
 
     def management_open(self, host: str) -> bool:
-        return not any(
+        return host not in self._active or not any(
             isinstance(fault, faults.MgmtPartition | faults.SwitchDown)
-            for fault, _ in self._active.get(host, ())
+            for fault, _ in self._active[host]
         )
 
     def coordinators_open(self, one: str, other: str) -> bool:
@@ -204,6 +204,8 @@ class Physics:
         return any(self._on(host, faults.NicDown))
 
     def lag(self, host: str) -> faults.TelemetryLag | None:
+        if host not in self._active:
+            return None
         return max(self._on(host, faults.TelemetryLag), key=lambda lag: lag.lag_s, default=None)
 
     def slowdown(self, host: str) -> float:

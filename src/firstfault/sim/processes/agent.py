@@ -35,6 +35,8 @@ DRAIN_LINES_PER_S = 100_000
 MAX_DRAIN_SPEED = 60.0
 MAX_QUEUED_INPUTS = 10_000  # while paused, as its sockets' buffers would hold them
 
+_OBSERVED = contract.Spool, contract.Acknowledged, contract.Announce
+
 
 class _KernelLauncher:
     """Asks the share, which plays the kernel, to start and kill this host's ranks."""
@@ -194,6 +196,8 @@ class SimulatedAgent(HostAgent):
             asyncio.get_running_loop().call_later(delay_s, send)
 
     def _observe(self, effect: contract.Effect) -> None:
+        if type(effect) not in _OBSERVED:
+            return
         record, cue = self._around.recorder.add, partial(control.Cue, host=self.host)
         match effect:
             case contract.Spool():

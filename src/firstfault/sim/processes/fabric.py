@@ -61,9 +61,10 @@ class Fabric:
             self._listening = tasks.start(self._listen(self._own[0]))
 
     def post(self, source: str, to: Sequence[Assignment], message: Message) -> None:
-        held, packets = self._held, dict[_Endpoint, _Packet]()
+        held, in_the_way = self._held, self._held.in_the_way
+        packets: dict[_Endpoint, _Packet] = {}
         for assignment in to:
-            if held.in_the_way and held.holds(
+            if in_the_way and held.holds(
                 source, assignment[0], message, (assignment, message), time.monotonic()
             ):
                 continue

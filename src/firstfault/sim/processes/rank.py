@@ -6,11 +6,9 @@ import time
 from collections import deque
 from collections.abc import Callable
 from functools import partial
-
-from msgspec.structs import replace
+from math import inf
 
 from firstfault.agent.core.contract import METRIC_PREFIX
-from firstfault.coordinator.machine import Alarm
 from firstfault.effects import Now
 from firstfault.evidence.events import SYMPTOM_ROLES
 from firstfault.evidence.logs.classify import classify
@@ -67,8 +65,8 @@ class RankShell:
             workload=around.setting.workload, cascade_s=self._scenario.clock.cascade_ms / 1000,
         )  # fmt: skip
         self._core.use_links(around.physics.links)
-        self._alarm, self._due_s = Alarm(self._wake), self._core.wake_at
-        self._gpu = gpu_address(assignment.local_rank)
+        self._timers, self._alarm_s, self._due_s = around.timers, inf, self._core.wake_at
+        self._core.gpu = gpu_address(assignment.local_rank)
         is_timed = self._client and assignment.local_rank == job.ranks_per_host - 1
         self._watch = (
             RankWatch(assignment.host, around.recorder, around.tally) if is_timed else None
@@ -135,12 +133,15 @@ class RankShell:
             self._apply(partial(self._core.hold, next(iter(self._armed.values()))))
 
     def _receive(self, message: Message) -> None:
-        if self._queued is None:
-            self._carry_out(self._core.on_message(message, self._running_now()))
-        else:
+        if self._queued is not None:
             self._queued.append(partial(self._core.on_message, message))
+        elif not self._core.sets_aside(message):
+            self._carry_out(self._core.on_message(message, self._running_now()))
 
     def _wake(self) -> None:
+        if time.monotonic() < self._alarm_s:
+            return  # an earlier alarm took the place of this one
+        self._alarm_s = inf
         if self._watch and self._queued is None:
             self._watch.woke("rank_late", self._due_s)
         self._apply(self._core.tick)
@@ -170,13 +171,18 @@ class RankShell:
                 self._fabric.post(self._assignment.host, effect.to, effect.message)
             else:
                 self._do(effect)
-        self._due_s = self._core.wake_at
-        self._alarm.no_later_than(self._due_s)
+        self._due_s = due_s = self._core.wake_at
+        if due_s < self._alarm_s:
+            self._alarm_s = due_s
+            self._timers.add(due_s, self._wake)
         if self._watch:
             self._watch.look(self._core)
         if not self._publishing and self._core.changes != self._published:
             self._publishing = True
-            self._around.publisher.add(self._publish)
+            if wait_s := self._around.setting.publish_s:
+                self._timers.add(time.monotonic() + wait_s, self._publish)
+            else:
+                self._loop.call_soon(self._publish)
 
     def _do(self, effect: effects.Effect) -> None:
         match effect:
@@ -240,7 +246,7 @@ class RankShell:
         if self._client:
             progress = self._core.progress()
             self._published_epoch = progress.epoch
-            self._client.publish(replace(progress, gpu=self._gpu))
+            self._client.publish(progress)
 
     def _exit(self, code: int) -> None:
         self._publish()

@@ -29,6 +29,7 @@ class Setting:
         self.layout, self.scenario, self.job = layout, layout.scenario, layout.job
         self.config, self.folder, self.memory = config, folder, memory
         self.storm_shares = storm.shares(self.scenario)
+        self.publish_s = PUBLISH_SHARE * self.scenario.timing.step_s if layout.packs else 0.0
         self.workload = Workload(self.scenario)
         self.physics = Physics(self.scenario)  # never changed here, so each child starts afresh
 
@@ -39,22 +40,30 @@ class Setting:
         return self.folder / "hosts" / host / "kernel.log"
 
 
-class Publisher:
-    """Has a process's ranks publish together, once for all that has changed in `wait_s`."""
+class Timers:
+    """One of the loop's timers for all that is due in a millisecond. None can be cancelled."""
 
-    def __init__(self, wait_s: float) -> None:
-        self._wait_s = wait_s
-        self._due: list[Callable[[], None]] = []
+    def __init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._due: dict[int, list[Callable[[], None]]] = {}
 
-    def add(self, publish: Callable[[], None]) -> None:
-        if not self._due:
-            asyncio.get_running_loop().call_later(self._wait_s, self._publish)
-        self._due.append(publish)
+    def add(self, at_s: float, call: Callable[[], None]) -> None:
+        if (by_ms := int(1000 * at_s) + 1) in self._due:
+            self._due[by_ms].append(call)
+        else:
+            self._due[by_ms] = [call]
+            self._arm(by_ms)
 
-    def _publish(self) -> None:
-        due, self._due = self._due, []
-        for publish in due:
-            publish()
+    def _arm(self, by_ms: int) -> None:
+        # The loop rounds to the nearest millisecond.
+        self._loop.call_later((by_ms + 0.5) / 1000 - time.monotonic(), self._ring, by_ms)
+
+    def _ring(self, by_ms: int) -> None:
+        if 1000 * time.monotonic() < by_ms:
+            self._arm(by_ms)
+            return
+        for call in self._due.pop(by_ms):
+            call()
 
 
 @dataclass
@@ -74,11 +83,8 @@ class Surroundings:
         return Recorder(lambda observed: self.send(control.Report(observed)), GATHER_S)
 
     @cached_property
-    def publisher(self) -> Publisher:
-        setting = self.setting
-        return Publisher(
-            PUBLISH_SHARE * setting.scenario.timing.step_s * bool(setting.layout.packs)
-        )
+    def timers(self) -> Timers:
+        return Timers()
 
     @cached_property
     def tally(self) -> Tally:
@@ -103,4 +109,4 @@ class WallClock:
         return time.time_ns() + self._offset_ns
 
     def now(self) -> Now:
-        return Now(time.monotonic(), self.wall_ns())
+        return Now(time.monotonic(), time.time_ns() + self._offset_ns)

@@ -9,6 +9,7 @@ from functools import lru_cache
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from firstfault.job.spec import Job
 from firstfault.rank import seats
@@ -38,6 +39,7 @@ class Course(NamedTuple):
 class Batches:
     def __init__(self, job: Job, replica: int, microbatches: int) -> None:
         """`microbatches` is 0 unless the global batch is fixed."""
+        job = replace(job, hosts=(), spares=())  # or each look in a cache would hash them all
         self._job, self._replica = job, replica
         self.total = microbatches * job.seats
         self.hand = Hand(job, replica, self.total)
@@ -120,7 +122,7 @@ class Batches:
             return None
         if not seated:
             return tuple([each for each in members if each not in witnesses])
-        return tuple(sorted(_counted(job, seated, members, self._step).values()))
+        return _trained(job, seated, members, self._step)
 
     # Dealing anew, within a step.
 
@@ -161,6 +163,11 @@ class Batches:
 
     def share_of(self, replica: int) -> Share:
         return (replica,) if self.is_plain else self._lent[replica]
+
+
+@lru_cache(maxsize=2)
+def _trained(job: Job, seated: Seated, members: tuple[int, ...], step: int) -> Share:
+    return tuple(sorted(_counted(job, seated, members, step).values()))
 
 
 @lru_cache(maxsize=1)

@@ -63,6 +63,7 @@ class Rank:
         self._background = Background(self._process, workload)
         self._trainer = Trainer(self._process, self._device, workload)
         self._work = self._trainer.run()
+        self.gpu = ""  # the address that it publishes
 
     @property
     def wake_at(self) -> float:
@@ -118,14 +119,14 @@ class Rank:
 
     def progress(self) -> Progress:
         """With what its host's kernel would show of a wait outside any operation."""
-        process, progress = self._process, self._progress()
+        process, progress, gpu = self._process, self._progress(), self.gpu
         if progress.pending:
-            return progress
+            return replace(progress, gpu=gpu)
         if process.awaits_data:
-            return replace(progress, blocked_on="loader")
+            return replace(progress, gpu=gpu, blocked_on="loader")
         if "hang" in process.hung or not process.hung:  # a hung device looks like a busy one
-            return replace(progress, blocked_on="device")
-        return replace(progress, blocked_on="file", blocked_name="/mnt/corpus/index")
+            return replace(progress, gpu=gpu, blocked_on="device")
+        return replace(progress, gpu=gpu, blocked_on="file", blocked_name="/mnt/corpus/index")
 
     def _progress(self) -> Progress:
         process, device, background = self._process, self._device, self._background
@@ -172,6 +173,16 @@ class Rank:
             return []
         self._trainer.take(reply)
         return self._resume(now)
+
+    def sets_aside(self, message: Message) -> bool:
+        """Takes a chunk that changes nothing yet, as most do. Any other needs `on_message`."""
+        device = self._device
+        return (
+            type(message) is Chunk
+            and message.group == device.groups
+            and self._driver.fence.knows(message.sender)
+            and not device.deliver(message)
+        )
 
     def on_message(self, message: Message, now: Now) -> list[Effect]:
         process = self._process

@@ -83,7 +83,8 @@ class Trainer:
         answer = yield from process.ask(driver.start(restored))
         while isinstance(answer, _OFFERS_AGAIN):
             if isinstance(answer, effects.Decided):
-                members = tuple([r for r in answer.members if r not in process.left_out])
+                members, out = answer.members, process.left_out
+                members = tuple([r for r in members if r not in out]) if out else members
                 batches = self._decided(answer, members)
                 yield from self._apply(answer.step, answer.view, members, batches)
                 process.asked += driver.applied()
