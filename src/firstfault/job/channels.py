@@ -26,6 +26,7 @@ def pair_channel(label: str, sender: int, receiver: int) -> str:
     return f"{label}@{sender}>{receiver}"
 
 
+@lru_cache(maxsize=1 << 14)
 def label(channel: str) -> str:
     return channel.rpartition("@")[0]
 

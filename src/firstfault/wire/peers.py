@@ -2,9 +2,12 @@
 
 import ipaddress
 import re
+from functools import lru_cache
 from typing import Literal, NamedTuple
 
 PeerRole = Literal["coordinator", "host"]
+
+MAX_PARSED = 4096  # addresses are asked about at every heartbeat and probe
 
 _ADDRESS = re.compile(r"(?:\[([0-9A-Fa-f:.]+)\]|([A-Za-z0-9][A-Za-z0-9._-]*))(?::([0-9]{1,5}))?")
 
@@ -25,6 +28,7 @@ class Address(NamedTuple):
         return f"[{self.host}]:{self.port}" if ":" in self.host else f"{self.host}:{self.port}"
 
 
+@lru_cache(maxsize=MAX_PARSED)
 def parse_address(text: str, default_port: int) -> Address:
     """Reads `name`, `name:port` or `[IPv6 address]:port`. Raises ValueError."""
     match = _ADDRESS.fullmatch(text)
@@ -33,6 +37,7 @@ def parse_address(text: str, default_port: int) -> Address:
     return Address(match[1] or match[2], port)
 
 
+@lru_cache(maxsize=MAX_PARSED)
 def is_ip_address(host: str) -> bool:
     try:
         ipaddress.ip_address(host)
@@ -41,6 +46,7 @@ def is_ip_address(host: str) -> bool:
     return True
 
 
+@lru_cache(maxsize=MAX_PARSED)
 def is_loopback(host: str) -> bool:
     """Names are not looked up: what one resolves to can change after the check."""
     return host == "localhost" or (is_ip_address(host) and ipaddress.ip_address(host).is_loopback)

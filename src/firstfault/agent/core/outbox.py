@@ -86,7 +86,7 @@ class Outbox:
 
     def on_ack(self, coordinator: str, ack: Ack, now_s: float) -> None:
         is_under_it = ack.members == self.members.number and ack.listed in (0, self._listed)
-        if not is_under_it or coordinator not in self.members.names:
+        if not self._flying or not is_under_it or coordinator not in self.members.names:
             return
         for first in ack.firsts:
             flight = self._flying.get((ack.incarnation, first))
@@ -95,11 +95,10 @@ class Outbox:
             earlier = flight.replies.get(coordinator, {})
             if ack.lives.get(coordinator, 0) >= earlier.get(coordinator, 0):
                 # A later life may know less of the others than an earlier one did.
-                flight.replies[coordinator] = {
-                    name: max(earlier.get(name, 0), ack.lives.get(name, 0))
-                    for name in (*earlier, *ack.lives)
-                }
-            if len(flight.holders()) >= self.members.majority:
+                later = {name: n for name, n in earlier.items() if n > ack.lives.get(name, 0)}
+                flight.replies[coordinator] = ack.lives | later
+            majority = self.members.majority
+            if len(flight.replies) >= majority and len(flight.holders()) >= majority:
                 del self._flying[ack.incarnation, first]
                 self._bytes -= len(flight.batch.payload) + OVERHEAD_BYTES
                 self._out.append(Acknowledged(flight.batch))

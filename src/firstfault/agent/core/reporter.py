@@ -41,6 +41,7 @@ _TEXTS = {
     "moving": "positions",
     "probe": "probe results",
 }
+_NO_WAIT = Wait()
 MAX_RAISED_CHARS = 300
 MAX_RESENDING = 32
 DORMANT_S = MAX_STALL_LIMIT_S - 2 * LONG_STILL_S  # nobody looks at the start of a stillness
@@ -136,7 +137,8 @@ class Reporter:
         if self._look_at_waits(now_s) and is_followed:
             self.want("stall")
         for process in current:
-            if process.is_dormant != self._is_dormant(process, now_s):
+            could_be = process.wait is not _NO_WAIT
+            if process.is_dormant != (could_be and self._is_dormant(process, now_s)):
                 process.is_dormant = not process.is_dormant
                 self.want("stall")
         self._look_at_traffic(is_followed, now_s)
@@ -308,7 +310,7 @@ class Reporter:
         for process in self._supervisor.current:
             before, at = process.wait, process.progress
             if process not in idle and not self._may_yet_be_judged(process, now_s):
-                process.wait = Wait()
+                process.wait = _NO_WAIT
                 continue
             moved_at_s = at.main_moved_at_s or at.moved_at_s
             seen = self._inventory.wait(process.rank, process.generation, moved_at_s)
@@ -348,9 +350,11 @@ class Reporter:
 
     def _look_at_traffic(self, is_followed: bool, now_s: float) -> None:
         """A stuck connection comes with a stall, and is told like one. Losses may come alone."""
+        if (counters := self._inventory.counters(now_s)) is None:
+            return
         traffic, current = self._traffic, self._supervisor.current
         lossy, stuck = traffic.lossy, traffic.stuck
-        traffic.look(self._inventory.counters(now_s), current, self._stillness.job, now_s)
+        traffic.look(counters, current, self._stillness.job, now_s)
         if current and (traffic.lossy != lossy or (traffic.stuck != stuck and is_followed)):
             self.want("probe")
 

@@ -18,6 +18,7 @@ while a rank that had a wait or an allowance is suspended. Once it runs again, i
 from bisect import bisect_right
 from collections import deque
 from math import inf
+from operator import attrgetter
 from typing import Literal
 
 from firstfault.agent.core.meetings import Meetings
@@ -37,6 +38,8 @@ MAX_REGROUPS = 64
 PAST_S = 1e-6  # timers aim this far past a threshold, so that rounding cannot leave it uncrossed
 OVERDUE = 2
 LONG_STILL_S = 5.0  # by then the agent looks at what a rank waits on
+
+_STALL = attrgetter("stall")
 
 
 class Pauses:
@@ -58,7 +61,7 @@ class Pauses:
     def host_ran_s(self, since_s: float, now_s: float) -> float:
         """Less the agent's own pauses that began before it could tell what a rank waits on."""
         awake_s, seen_at_s = self.awake_s(since_s, now_s), since_s + LONG_STILL_S
-        if not self._own:
+        if not self._own or self._own[-1][0] < seen_at_s:
             return awake_s
         return awake_s + sum(for_s for from_s, for_s in self._own if from_s >= seen_at_s)
 
@@ -91,7 +94,7 @@ class Stillness:
 
     @property
     def any_stalled(self) -> bool:
-        return any(process.stall for process in self._supervisor.current)
+        return any(map(_STALL, self._supervisor.current))
 
     def look(self, now_s: float) -> Literal["stall", "moving"] | None:
         """Reads every rank, and says which kind of report the changes call for."""
@@ -113,7 +116,9 @@ class Stillness:
                 process.loaded_s += passed_s
             if before.suspended and not progress.suspended:
                 process.suspension = self._pauses.awake_s(before.moved_at_s, now_s), now_s
-            if progress.moved_at_s == before.moved_at_s:
+            if progress.moved_at_s == before.moved_at_s and (
+                progress is not before or before.suspended
+            ):
                 self._note_a_turn(process, before, now_s)
             if process.stall and _spot(progress) != _spot(before):
                 if process.stall >= OVERDUE and before.state == "running" and not before.pending:

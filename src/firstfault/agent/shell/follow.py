@@ -61,6 +61,7 @@ class FileFollower:
         cursor: Cursor | None,
         gap_s: float = 0.0,
         on_loss: Callable[[], object] = lambda: None,
+        check_s: float = CHECK_S,
     ) -> None:
         """With no cursor it starts at the end. After a read, it lets lines gather for `gap_s`.
 
@@ -68,6 +69,7 @@ class FileFollower:
         Raises OSError for a file that exists and cannot be read. A missing one is waited for.
         """
         self._path, self._sink, self._gap_s, self._on_loss = path, sink, gap_s, on_loss
+        self._check_s = check_s
         self._loop = asyncio.get_running_loop()
         self._descriptor: int | None = None
         self._unwatch: Callable[[], None] | None = None
@@ -164,7 +166,7 @@ class FileFollower:
         if self._busy:
             delay_s = 0.0 if size == CHUNK_BYTES else self._gap_s
         else:
-            delay_s = CHECK_S if self._unwatch and not self._rotating else POLL_S
+            delay_s = self._check_s if self._unwatch and not self._rotating else POLL_S
         self._timer = self._loop.call_later(delay_s, self._turn)
 
     def _unread_bytes(self) -> int:

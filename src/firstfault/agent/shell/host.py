@@ -9,11 +9,12 @@ import asyncio
 import os
 import secrets
 import time
-from collections.abc import Callable, Collection, Iterator, Sequence
-from contextlib import ExitStack, contextmanager, suppress
+from collections.abc import Callable, Collection, Sequence
+from contextlib import ExitStack, suppress
 from functools import partial
 from math import inf
 from pathlib import Path
+from typing import ParamSpec
 
 import structlog
 from msgspec import Struct
@@ -75,18 +76,22 @@ _LASTING_GAUGE = "DCGM_FI_DEV_ROW_REMAP_FAILURE"  # a reboot resets the others, 
 _log = structlog.get_logger()
 
 Input = Callable[[Now], list[Effect]]
+_P = ParamSpec("_P")
 
 
-@contextmanager
-def _never_excused() -> Iterator[None]:
+def _never_excused(act: Callable[_P, None]) -> Callable[_P, None]:
     """In a socket's callback, the event loop would take an OSError for the connection's own.
 
     The core holds its effects done, so the agent must end, and leave them to its successor.
     """
-    try:
-        yield
-    except OSError as error:
-        raise RuntimeError(f"the agent could not act: {error}") from error
+
+    def guarded(*args: _P.args, **named: _P.kwargs) -> None:
+        try:
+            act(*args, **named)
+        except OSError as error:
+            raise RuntimeError(f"the agent could not act: {error}") from error
+
+    return guarded
 
 
 def _fatal_records(memory: Memory) -> set[contract.Record]:
@@ -123,6 +128,7 @@ class HostAgent:
         self._cursors: dict[str, Cursor] = {}
         self._numbering = Numbering(None)
         self._bell: int | None = None
+        self._bell_path = paths.run / files.AGENT_BELL
         self._cleanup = ExitStack()
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at_s = inf
@@ -186,16 +192,15 @@ class HostAgent:
         """Takes lines as if the kernel had logged them."""
         self.apply(lambda now: self._core.on_lines(lines, now, None, epoch))
 
+    @_never_excused
     def apply(self, step: Input) -> None:
         """Every input to the core comes through here."""
         if not self._open:
             return
-        now = Now(time.monotonic(), self._seams.wall_ns())
-        with _never_excused():
-            effects = step(now)
-            if self._core.wake_at < self._timer_at_s:
-                self._arm()
-            self._carry_out(effects)
+        effects = step(Now(time.monotonic(), self._seams.wall_ns()))
+        if self._core.wake_at < self._timer_at_s:
+            self._arm()
+        self._carry_out(effects)
 
     def _start(self) -> None:
         later = self._cleanup.callback
@@ -349,9 +354,9 @@ class HostAgent:
             files.silence(bell)
             self.apply(self._core.on_progress)
 
-        bell = self._bell = files.open_bell(self._paths.run / files.AGENT_BELL)
+        bell = self._bell = files.open_bell(self._bell_path)
         if user := self._paths.user:
-            user.share(self._paths.run / files.AGENT_BELL, WRITES)
+            user.share(self._bell_path, WRITES)
         self._loop.add_reader(bell, rung)
 
     def _close_bell(self) -> None:
@@ -362,7 +367,7 @@ class HostAgent:
 
     def _keep_run_folder(self) -> None:
         """By default, logind empties /dev/shm of a user's files when that user logs out."""
-        if (self._paths.run / files.AGENT_BELL).exists() and self._rank_processes.announced:
+        if os.path.exists(self._bell_path) and self._rank_processes.announced:
             return
         _log.warning("the run folder was removed; putting it back", folder=str(self._paths.run))
         with suppress(OSError):  # it is still being removed, or has no room; the next look will do
@@ -389,7 +394,7 @@ class HostAgent:
         for log in self._logs.values():
             log.drain()
 
-    @_never_excused()
+    @_never_excused
     def _on_message(self, coordinator: str, message: Orders | Ask | Ack | Members) -> None:
         if isinstance(message, Orders):
             if self._is_of_another_job(message) or supersedes(self._core.ledger, message.ledger):

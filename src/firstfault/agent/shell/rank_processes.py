@@ -44,6 +44,10 @@ class Screen(Protocol):
     def shown_to(self, log: Path) -> int | None: ...
 
 
+# This host writes a rank's log, so its kernel tells of each change, on any file system.
+LOG_CHECK_S = 30.0
+
+
 class _Held(NamedTuple):
     assignment: Assignment
     board: BoardFile
@@ -147,7 +151,7 @@ class RankProcesses:
     def announced(self) -> bool:
         """Whether the run folder still has what was last written there."""
         names = ("job", "view") if self._written[0] else ()
-        return all((self._run_dir / name).exists() for name in names)
+        return all(os.path.exists(f"{self._run_dir}/{name}") for name in names)
 
     def put_back(self) -> None:
         """Fills a run folder that was removed. Ranks keep the files that they have open."""
@@ -312,7 +316,11 @@ class RankProcesses:
         bell: Path | None = None,
     ) -> None:
         log = FileFollower(
-            Path(assignment.log_path), partial(self._on_lines, key), cursor, LOG_GAP_S
+            Path(assignment.log_path),
+            partial(self._on_lines, key),
+            cursor,
+            LOG_GAP_S,
+            check_s=LOG_CHECK_S,
         )
         ringer = files.open_bell(bell) if bell else None
         self._held[key] = _Held(
