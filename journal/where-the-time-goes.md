@@ -622,3 +622,11 @@ The dead host is named sooner in every pair. The median CPU is 15% lower, partly
 
 `scenarios/tessellate-standby.toml` ran once on such a machine, with a few tests beside it, and passed. Every step trained all 6,144 microbatches. It named the three faults
 after 0.13, 6.5 and 13.4 s, and lost 46 s in all, with a calm step of 10.7 s.
+
+## The third questions
+
+The decider, the simulator and the standby have all changed since, and one machine cannot hold these jobs with CPU to spare.
+
+6. In a short run at 131,072 ranks with the mix's rarer kinds, what falls behind first now, and does the checker end?
+7. Over 30 faults of the mix at 24,576 ranks, what do the survivors lose, with and without a global batch?
+8. What do they lose at 131,072 ranks, and what goodput does that give at five faults an hour?
