@@ -144,7 +144,7 @@ def charges(scenario: Scenario, history: History) -> dict[str, Charge]:
 
 def costs_s(run: Run, goodput: Goodput) -> dict[str, list[float]]:
     """By kind, what each fault cost in time and in batches together."""
-    costs = defaultdict(list)
+    costs: dict[str, list[float]] = defaultdict(list)
     for name, steps in charged_steps(run).items():
         costs[run.scenario.fault(name).kind].append(goodput.cost_s(steps))
     return costs
