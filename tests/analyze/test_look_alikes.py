@@ -61,9 +61,18 @@ def test_a_log_that_just_stops_may_have_been_cut(tmp_path, stepping):
     assert "cut" in verdict.leads[0].why
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-def test_a_log_that_just_stops_is_no_complete_list_of_candidates(tmp_path):
-    assert judged(tmp_path, logs({1: []}))[0] == "unattributed"
+def test_a_log_that_lost_just_its_last_lines_gets_a_verdict_that_says_what_it_rests_on(tmp_path):
+    """A GPU hangs inside a collective, so that every host times out. One log then loses its end."""
+    whole = logs({})
+    assert judged(tmp_path / "whole", whole) == ("unattributed", ())
+    path = f"{SOUND}/train.log"
+    cut = whole | {path: whole[path][: -len(waited(1))]}
+    assert cut == logs({1: []})  # which is what that host leaves if it dies
+    verdict = analyze(saved(tmp_path / "cut", cut)).verdict
+    assert (verdict.outcome, verdict.hosts, verdict.claim) == ("ambiguous", (SOUND,), "origin")
+    assert verdict.summary.endswith("unless the last lines logged there were lost")
+    assert "any host may be the origin" in verdict.findings[0].check
+    assert not verdict.cleared
 
 
 def test_a_log_that_was_cut_is_not_named_beside_a_fault(tmp_path):

@@ -23,6 +23,10 @@ MAX_LEADS = 64
 _BY_ELIMINATION = ("no_last_words", "lost_peer", "silent_host", "hang", "unproven_record")
 _OF_GIVING_UP = ("exception", "killed", "exited")  # the kinds of line that may end a wait
 _STOPS = "its logs stop at the last step, as a dead host's do, and as logs that were cut do"
+IF_IT_WAS_CUT = (
+    "See whether it went down. If it did not, collect its log again: if that tells of a wait, "
+    "any host may be the origin."
+)
 
 
 def naming_nobody(finding: Finding, summary: str, leads: Iterable[str]) -> Finding:
@@ -58,6 +62,9 @@ class Leads:
         if unseen and self._stories.ran_out and not self._stories.has_timed_out:
             summary = f"{finding.summary}, and the scheduler ended a job that may have been sound"
             return naming_nobody(finding, summary, listed)
+        if not unseen and all(map(self._just_stops, listed)):
+            summary = f"{finding.summary}, unless the last lines logged there were lost"
+            return replace(finding, hosts=candidates, summary=summary, check=IF_IT_WAS_CUT)
         if not unseen and hosts.intersection(listed) - self._waited:
             return replace(finding, hosts=candidates)
         if not unseen:
@@ -117,6 +124,11 @@ class Leads:
             if host not in self._waited
             or not all(lateness.had_arrived(stories, host, each) for each in quitters)
         )
+
+    def _just_stops(self, host: str) -> bool:
+        """Lost lines may tell of a wait, and a GPU that hung elsewhere leaves no trace."""
+        gaps = map(self._evidence.gaps.get, self._stories.layout.ranks_on(host))
+        return {gap and gap.kind for gap in gaps} == {"stops"} and host not in self._records
 
     def _had_left(self, host: str) -> bool:
         """Whether it has no rank, and the job stepped on after its last step."""
