@@ -22,9 +22,9 @@ for step in range(1, 20):
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its wait looks like a hang")
 def test_a_rank_that_waits_in_an_operation_that_is_not_watched_is_not_named(run, tmp_path):
     (flags := tmp_path / "flags").write_bytes(bytes(6))
     job = run("--local-hosts=6", script(tmp_path, OWN_KERNEL), str(flags))
     job.wait()
     assert not [each for each in job.told("Verdict: attributed") if "node2" in each]
+    assert job.told("Verdict: attributed node3")

@@ -1,10 +1,12 @@
 """The hosts that a verdict does not name, and that are worth a look. Nothing is decided on them."""
 
 from collections.abc import Iterator, Sequence
+from itertools import chain
 
 from firstfault.attribution.case import MAX_AMBIGUOUS_HOSTS, Case
 from firstfault.attribution.earlier import circles_of
 from firstfault.attribution.results import Draft
+from firstfault.attribution.spinners import MAY_WAIT
 from firstfault.attribution.verdict import HostLead
 
 
@@ -13,7 +15,7 @@ def ranked(case: Case, drafts: Sequence[Draft]) -> tuple[HostLead, ...]:
         return ()
     named = {host for draft in drafts for host in draft.hosts}
     found: dict[str, str] = {}
-    for host, why in (*_open_ends(case, drafts), *_out_of_sight(case, drafts)):
+    for host, why in chain(_open_ends(case, drafts), _spinning(case), _out_of_sight(case, drafts)):
         if host not in named:
             found.setdefault(host, why)
     return tuple(HostLead(*each) for each in found.items())[:MAX_AMBIGUOUS_HOSTS]
@@ -31,6 +33,12 @@ def _open_ends(case: Case, drafts: Sequence[Draft]) -> Iterator[tuple[str, str]]
     for lead in sorted(leads, key=lambda x: (not x.hosts, len(x.hosts) > 1, -x.lasted_s)):
         if len(hosts := lead.hosts or lead.among) <= MAX_AMBIGUOUS_HOSTS:
             yield from ((host, lead.because) for host in hosts)
+
+
+def _spinning(case: Case) -> Iterator[tuple[str, str]]:
+    yield from ((x.hosts[0], x.because) for x in case.leads if x.because.startswith(MAY_WAIT))
+    for draft in (each for each in case.drafts if each.rule == "spinning"):
+        yield case.facts.host(draft.ranks[0]), draft.summary
 
 
 def _out_of_sight(case: Case, drafts: Sequence[Draft]) -> Iterator[tuple[str, str]]:

@@ -1,5 +1,7 @@
 """Certificates of ranks that stopped, or that disagree."""
 
+from msgspec.structs import replace
+
 from firstfault.attribution.bundle import PER_VIEW, has_disagreed, rules_out_a_cut
 from firstfault.attribution.verdict import (
     FIRST_PROVISIONAL_RULES,
@@ -49,6 +51,19 @@ def check_stall(finding: Finding, proof: Proof, evidence: Evidence) -> None:
             require(is_its_own or not _may_wait(root, evidence), "it waits for something shared")
             is_covered = root.still_s - root.excused_s >= proof.window_s
             require(is_its_own or is_covered, "it waited for something shared in that window")
+
+
+def check_spin(finding: Finding, proof: Proof, evidence: Evidence) -> None:
+    own = tuple({evidence.host(rank) for rank in finding.ranks})
+    require(finding.outcome == "ambiguous" and {*own} < {*finding.hosts}, "it has no other host")
+    check_stall(replace(finding, hosts=own), proof, evidence)
+    roots = list(filter(None, map(evidence.position, finding.ranks)))
+    require(all(root.is_busy for root in roots), "it does not spin")
+    topology, places = Topology(evidence.job), evidence.view.places(evidence.job)
+    tied = topology.closure(topology.replica(root.rank) for root in roots)
+    for host in finding.hosts if evidence.job.elastic else ():
+        is_tied = host in places and not tied.isdisjoint(topology.replicas_at(places[host]))
+        require(is_tied, f"it cannot be waiting for {host}")
 
 
 def _may_wait(root: Position, evidence: Evidence) -> bool:
