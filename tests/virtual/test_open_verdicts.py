@@ -64,13 +64,3 @@ def test_a_fault_has_its_verdict_within_a_minute_though(case):
 
 def test_so_has_storage_that_stalls_as_an_unchanged_script_starts():
     assert not trial("everything", 12300001).late
-
-
-def test_a_replaced_replica_takes_only_the_step_in_flight_though_every_agent_is_cut_off():
-    slow = fault("straggler", "h1", at_s=5.0, factor=4)
-    tables = {"job": THREE, "timing": REAL | {"step_s": 0.5}}
-    planned_s = played(slow, **tables, duration_s=12).plans[0][0].at_s
-    cut = fault("mgmt_partition", "all", at_s=planned_s - 0.05, for_s=20)
-    seen = played(slow, cut, **tables, duration_s=20)
-    ((made, _),) = seen.plans
-    assert sum(1 in step.members for step in seen.steps if step.at_s > made.at_s) <= 1

@@ -299,7 +299,8 @@ class Laggards:
             return inf
         if seen.of_passes:  # it will train no more
             return inf
-        members = len(self._state.view.members(self._state.job))
+        state = self._state
+        members = len(state.replicas_on([seen.host]).union(state.view.members(state.job)))
         return members * horizon_s * seen.delay_s / max(step_s, seen.samples[-1].own_s)
 
     def _times(self, replicas: range, step: int) -> Iterator[Timed]:

@@ -43,6 +43,7 @@ class Move(StrEnum):
     FINISH = auto()
 
 
+WITHDRAWN = "it is about to be replaced"  # why one sits out that had not stopped
 BEFORE_A_STEP = (State.LOADING, State.JOINING, State.RETURNING)
 IN_VIEW = (*BEFORE_A_STEP, State.TRAINING)
 

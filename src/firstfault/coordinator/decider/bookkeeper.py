@@ -15,7 +15,7 @@ PAUSE_S = 5.0  # between two drafts
 JUMP_NS = 5 * 10**8
 _MAY_DISTURB = (
     records.Begin | records.Ruling | records.Replan | records.Evict
-    | records.SitOut | records.Regroup | records.Close | records.Dismiss
+    | records.SitOut | records.Regroup | records.Close | records.Dismiss | records.Withdraw
 )  # fmt: skip
 
 

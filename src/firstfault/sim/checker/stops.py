@@ -54,6 +54,9 @@ def needless_sit_outs(run: Run) -> list[tuple[Decision, int]]:
 def only_the_stopped_are_dropped(run: Run) -> Iterator[str]:
     for made, replica in needless_sit_outs(run):
         yield f"replica {replica} sat out at {made.at_s:.1f} s, though it had not stopped"
+    for made in run.decisions:
+        for replica in sorted(_withdrawn_in_vain(run, made)):
+            yield f"replica {replica} was withdrawn at {made.at_s:.1f} s, though it had not stopped"
     for made, plan in run.plans:
         if plan.trigger in ("operator", "eviction"):
             continue
@@ -69,6 +72,19 @@ def only_the_stopped_are_dropped(run: Run) -> Iterator[str]:
         stopped |= _last_to_disagree(run, made, plan, stopped) | _kept_out(run, made, plan)
         for replica in sorted(set(plan.replicas) - stopped - set(made.before.parked)):
             yield f"replica {replica} was restarted at {made.at_s:.1f} s, though it had not stopped"
+
+
+def _withdrawn_in_vain(run: Run, made: Decision) -> set[int]:
+    """One whose plan follows is judged by that plan."""
+    if not isinstance(made.record, records.Withdraw):
+        return set()
+    soon = (plan for at, plan in run.plans if 0 <= at.at_s - made.at_s < 2 * ORDER_S)
+    out = set(made.record.replicas).difference(*(plan.replicas for plan in soon))
+    hits = (hit for hit in run.faults.values() if hit.at_s <= made.at_s)
+    hosts = {h for hit in hits if isinstance(hit.fault, faults.Maintenance) for h in hit.targets}
+    hosts.update(miscalculating(run, made.at_s), *laggards(run, made.at_s).values())
+    out -= run.topology.closure(served(run, made.before, tuple(hosts)))
+    return out - _stopped(run, made, out)
 
 
 def _could_train_on(run: Run, made: Decision, plan: records.Plan, stopped: set[int]) -> list[int]:
