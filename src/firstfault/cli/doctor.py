@@ -74,11 +74,12 @@ def _checks(path: Path, offline: bool) -> Iterator[Check]:
 
     try:
         config = load_config(path)
+        job = config.job_spec()
     except ConfigError as error:
         yield from (Check("FAIL", str(path), problem) for problem in error.problems)
         return
     yield Check("ok", "configuration", f"{path} is valid")
-    yield from _sizing(config, config.job_spec())
+    yield from _sizing(config, job)
     me = {socket.gethostname(), socket.gethostname().partition(".")[0]}
     local = [table for table in config.coordinators if table.host in me or _is_here(table.host)]
     hosts = sorted(me.intersection(config.job.hosts + config.job.spares)) if config.job else []

@@ -205,7 +205,7 @@ def _say_what_is_next(path: Path, config: Config) -> None:
     click.echo(f"  firstfault agent --config {path}{command}  # on every host and spare")
     click.echo(f"  firstfault doctor --config {path}")
     click.echo("Give each machine only its own credentials. Keep ca.key off all of them.")
-    if (job := config.job_spec()) and (advice := standby_advice(job)):
+    if (job := config.job_spec(switches=False)) and (advice := standby_advice(job)):
         click.echo(f"Standby: {advice}.")
     if job and not job.elastic and not job.policy.max_full_restarts:
         click.echo(

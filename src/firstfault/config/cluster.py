@@ -129,10 +129,12 @@ class Config(Table):
             raise ValueError(f"no coordinator is named {name!r}; there are {', '.join(self.names)}")
         return self.coordinators[self.names.index(name)]
 
-    def job_spec(self) -> Job | None:
+    def job_spec(self, *, switches: bool = True) -> Job | None:
+        """With `switches` it reads the job's `topology` file, and so may raise ConfigError."""
         if self.job is None:
             return None
-        return self.job.with_tables(self.timing, self.policy)
+        job = self.job.with_tables(self.timing, self.policy)
+        return self.job.with_switches(job) if switches else job
 
     def problems(self) -> Iterator[tuple[str, str]]:
         remote = [table.host for table in self.coordinators if not is_loopback(table.host)]

@@ -14,7 +14,16 @@ from msgspec.structs import replace
 from pydantic import FailFast, Field
 
 from firstfault.config.agent import AgentTable
-from firstfault.config.loading import Hostlist, Table, Title, read_toml, validate
+from firstfault.config.loading import (
+    ConfigError,
+    FilePath,
+    Hostlist,
+    Table,
+    Title,
+    read_toml,
+    validate,
+)
+from firstfault.config.switches import SwitchTable, read_slurm
 from firstfault.job import hostlist
 from firstfault.job.spec import (
     CAUTIOUS_TIMING,
@@ -26,6 +35,7 @@ from firstfault.job.spec import (
     Timing,
     slack_for,
 )
+from firstfault.job.switches import Fabric, Switch, regular
 from firstfault.job.topology import Topology
 
 MAX_SECONDS = 7 * 86_400
@@ -83,6 +93,7 @@ class ShapeTable(Table):
     layout: Layout = _JOB.layout
     ranks_per_host: Count = _JOB.ranks_per_host
     hosts_per_rack: Count | None = _JOB.hosts_per_rack
+    racks_per_pod: Count | None = None
     min_replicas: Count = _JOB.min_replicas
     standby: Annotated[int, Field(ge=0, le=MAX_STANDBY)] = _JOB.standby
 
@@ -136,7 +147,7 @@ class ShapeTable(Table):
     ) -> Job:
         keys = [key for key in Job.__struct_fields__ if key in type(self).model_fields]
         given = {key: getattr(self, key) for key in keys}
-        given.update(dp=self.dp + self.standby, hosts=(), policy=policy)
+        given.update(dp=self.dp + self.standby, hosts=(), policy=policy, switches=())
         job, holders, pool = Job(**given), list(hosts), iter(spares)
         for place in Topology(job).standby_places():
             holders.insert(place, next(pool))
@@ -151,6 +162,8 @@ class JobTable(ShapeTable):
     elastic: bool = False  # an unchanged script that is taken for elastic would look hung
     code: str = _JOB.code
     checkpoints: str = _JOB.checkpoints
+    topology: FilePath | None = None
+    switches: tuple[SwitchTable, ...] = ()
 
     def with_tables(self, timing: TimingTable, policy: PolicyTable) -> Job:
         """As under torchrun, an unchanged script gets only the timer and restarts asked for."""
@@ -161,8 +174,38 @@ class JobTable(ShapeTable):
             rules = replace(rules, max_full_restarts=min(policy.max_restarts or 0, MAX_IN_A_ROW))
         return self.spec(self.hosts, self.spares, times, rules)
 
+    def with_switches(self, job: Job) -> Job:
+        """Raises ConfigError. Slurm's file is read only here, so agents need not have it."""
+        switches = tuple(each.spec() for each in self.switches)
+        if self.topology:
+            if problem := self._why_no_fabric(switches := read_slurm(self.topology)):
+                raise ConfigError(str(self.topology), [f"it {problem}"])
+        elif self.hosts_per_rack and self.racks_per_pod:
+            switches = regular([self.hosts], self.hosts_per_rack, self.racks_per_pod)
+        return replace(job, switches=switches)
+
+    def _why_no_fabric(self, switches: tuple[Switch, ...]) -> str:
+        try:
+            fabric = Fabric(switches)
+        except hostlist.HostlistError as error:
+            return f"has a bad list: {error}"
+        except ValueError as error:
+            return str(error)
+        unlisted = [host for host in self.hosts if host not in fabric]
+        return f"puts {hostlist.brief(unlisted)} under no switch" if unlisted else ""
+
+    def _switch_problems(self) -> Iterator[tuple[str, str]]:
+        given = [key for key in ("topology", "switches", "racks_per_pod") if getattr(self, key)]
+        if given[1:]:
+            yield given[0], f"does not go with `{given[1]}`: give one of the two"
+        elif self.racks_per_pod and not self.hosts_per_rack:
+            yield "racks_per_pod", "needs `hosts_per_rack`"
+        elif self.switches and (why := self._why_no_fabric((*(x.spec() for x in self.switches),))):
+            yield "switches", why
+
     def problems(self) -> Iterator[tuple[str, str]]:
         yield from super().problems()
+        yield from self._switch_problems()
         yield from self.standby_problems(len(self.spares), self.elastic)
         if len(self.hosts) != self.places:
             need = f"{self.ranks} ranks at {self.ranks_per_host} a host need {self.places}"
@@ -182,7 +225,7 @@ class JobFile(Table):
     policy: PolicyTable = Field(default_factory=PolicyTable)
 
     def spec(self) -> Job:
-        return self.job.with_tables(self.timing, self.policy)
+        return self.job.with_switches(self.job.with_tables(self.timing, self.policy))
 
 
 class _AgentFile(Table):
@@ -200,4 +243,4 @@ def load_job(path: Path) -> Job:
     data = read_toml(path)
     if "coordinator" in data:
         data = {key: table for key, table in data.items() if key in JobFile.model_fields}
-    return validate(data, JobFile, str(path)).spec()
+    return validate(data, JobFile, str(path), path.absolute().parent).spec()

@@ -96,17 +96,26 @@ def load(path: Path, model: type[T]) -> T:
     return validate(read_toml(path), model, str(path), path.absolute().parent)
 
 
-def read_toml(path: Path) -> dict[str, Any]:
+def read_text(path: Path) -> str:
     try:
         with path.open("rb") as file:
             raw = file.read(MAX_FILE_BYTES + 1)
         if len(raw) <= MAX_FILE_BYTES:
-            return tomllib.loads(raw.decode("utf-8-sig"))
+            return raw.decode("utf-8-sig")
         problem = f"it is larger than {MAX_FILE_BYTES >> 20} MiB"
     except OSError as error:
         problem = f"it cannot be read: {error.strerror}"
     except UnicodeDecodeError as error:
         problem = f"it is not UTF-8 text (at byte {error.start})"
+    except ValueError as error:
+        problem = f"it cannot be read: {error}"
+    raise ConfigError(str(path), [problem])
+
+
+def read_toml(path: Path) -> dict[str, Any]:
+    text = read_text(path)
+    try:
+        return tomllib.loads(text)
     except ValueError as error:
         problem = f"it is not valid TOML: {error}"
     except RecursionError:

@@ -6,6 +6,7 @@ from math import lcm
 
 from firstfault.job import channels
 from firstfault.job.spec import Job
+from firstfault.job.switches import Fabric, fabric_of, regular
 
 
 class Topology:
@@ -72,6 +73,14 @@ class Topology:
         """The hosts as the user listed them, which is the order of their racks."""
         taken = set(self.standby_places())
         return [host for place, host in enumerate(self.job.hosts) if place not in taken]
+
+    @cached_property
+    def fabric(self) -> Fabric:
+        """Raises ValueError if the job's switches form no hierarchy."""
+        job = self.job
+        if job.switches or not job.hosts_per_rack:
+            return fabric_of(job.switches)
+        return fabric_of(regular([self.listed_hosts()], job.hosts_per_rack, None))
 
     def spans_replicas(self, channel: str) -> bool:
         """Whether it belongs to one view. A channel inside a replica lives through them all."""

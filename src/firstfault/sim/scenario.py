@@ -20,6 +20,7 @@ from firstfault.config import loading
 from firstfault.config.job import PolicyTable, ShapeTable, TimingTable
 from firstfault.config.loading import ConfigError, FilePath, Table
 from firstfault.job.spec import Job, Timing
+from firstfault.job.switches import Fabric, Switch, fabric_of, regular
 from firstfault.sim import targets, traces
 from firstfault.sim.faults import (
     CoordPartition,
@@ -214,11 +215,24 @@ class Scenario(Table):
         return tuple(f"c{number}" for number in range(self.job.coordinators))
 
     @cached_property
-    def racks(self) -> dict[str, tuple[str, ...]]:
-        size = self.job.hosts_per_rack
+    def switches(self) -> tuple[Switch, ...]:
+        """The job's racks, then the spares', and the pods above them."""
         groups = (self.hosts, self.all_spares)
-        racks = [hosts[at : at + size] for hosts in groups for at in range(0, len(hosts), size)]
-        return {f"rack{number}": hosts for number, hosts in enumerate(racks)}
+        every_rack = len(self.hosts) + len(self.all_spares)
+        return regular(groups, self.job.hosts_per_rack, self.job.racks_per_pod or every_rack)
+
+    @cached_property
+    def fabric(self) -> Fabric:
+        return fabric_of(self.switches)
+
+    @cached_property
+    def racks(self) -> dict[str, tuple[str, ...]]:
+        """The hosts of each rack, and of each pod."""
+        under: dict[str, list[str]] = {each.name: [] for each in self.switches}
+        for host in (*self.hosts, *self.all_spares):
+            for switch in self.fabric.above(host):
+                under[switch].append(host)
+        return {name: tuple(hosts) for name, hosts in under.items()}
 
     @cached_property
     def recording(self) -> traces.Recording | None:
@@ -226,7 +240,8 @@ class Scenario(Table):
         return traces.read(self.timing.trace) if self.timing.trace else None
 
     def spec(self) -> Job:
-        return self.job.spec(self.hosts, self.spares, self.timing.spec(), self.policy.spec())
+        job = self.job.spec(self.hosts, self.spares, self.timing.spec(), self.policy.spec())
+        return replace(job, switches=self.switches)
 
     def fault(self, fault_id: str) -> Fault:
         return self._faults_by_id[fault_id]

@@ -16,7 +16,7 @@ def names_coordinators(word: str, fault: Fault) -> bool:
 
 
 def hosts(word: str, racks: Mapping[str, Sequence[str]]) -> list[str]:
-    """The names that a host, a span or a rack stands for, whether or not such hosts exist."""
+    """The names that a host, a span or a switch stands for, whether or not such hosts exist."""
     if span := _SPAN.fullmatch(word):
         return [f"{span[1]}{number}" for number in range(int(span[2]), int(span[3]) + 1)]
     return list(racks.get(word, [word]))

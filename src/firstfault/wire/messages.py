@@ -149,7 +149,7 @@ class Heartbeat(Struct, frozen=True, array_like=True, gc=False, tag="heartbeat")
 
 
 class PackedJob(Struct, frozen=True, array_like=True):
-    """Every host is sent the list of all hosts, so it travels as a hostlist."""
+    """Every host is sent the list of all hosts, so it travels as a hostlist, with no switches."""
 
     shape: Job
     hosts: str
@@ -158,7 +158,7 @@ class PackedJob(Struct, frozen=True, array_like=True):
     @classmethod
     def of(cls, job: Job) -> Self:
         lists = map(hostlist.compress, (job.hosts, job.spares))
-        return cls(replace(job, hosts=(), spares=()), *lists)
+        return cls(replace(job, hosts=(), spares=(), switches=()), *lists)
 
     def unpack(self) -> Job:
         return replace(self.shape, hosts=_expand(self.hosts), spares=_expand(self.spares))

@@ -122,7 +122,7 @@ def settings_for(config: Config, host: str, spare: bool) -> Settings:
         command=command_digest(table.command),
         checks_health=bool(table.health_check),
         health_lasts_s=table.health_interval_s + table.health_timeout_s,
-        timing=timing_before(config.job_spec()),
+        timing=timing_before(config.job_spec(switches=False)),
         max_spool_bytes=table.spool_mib << 20,
     )
 

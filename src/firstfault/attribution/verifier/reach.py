@@ -3,6 +3,7 @@
 from firstfault.attribution.verdict import (
     Finding,
     Proof,
+    Verdict,
 )
 from firstfault.attribution.verifier.evidence import Evidence, Rejected, limit_s, require
 from firstfault.evidence.positions import Probe, Snapshot
@@ -64,6 +65,31 @@ def check_island(finding: Finding, proof: Proof, evidence: Evidence) -> None:
         require(len(beyond) >= 2, f"{host} is not shown to be cut off")
     shut_s = [_shut_s(reports[by], probe, evidence) for _, by, probe in leaving if by in reports]
     require(max(shut_s, default=0.0) >= proof.window_s, "nothing covers the whole window")
+
+
+def check_switches(verdict: Verdict, evidence: Evidence) -> None:
+    fabric, named = Topology(evidence.job).fabric, set(verdict.hosts)
+    require(all(each.trouble == "absent" for each in verdict.findings), "its hosts are not away")
+    require(verdict.claim == "origin", "it convicts a host")
+    behind: set[str] = set()
+    for switch in verdict.switches:
+        behind |= (under := fabric.under(switch))
+        require(len(under & named) > 1, f"{switch} is not over two of its hosts")
+    require(named <= behind, "it lists a host that they did not cut off")
+    for host in sorted(behind - named):
+        probes = evidence.probes.get(host, {}).items()
+        is_off = all(p.result == "silent" or by in named for by, p in probes)
+        require(is_off, f"{host} answers a probe")
+    places = evidence.view.places(evidence.job)
+    for host in sorted(places.keys() & behind - named):
+        is_idle = Topology(evidence.job).replicas_at(places[host]) <= {*evidence.view.parked}
+        report = evidence.latest.get(host)
+        is_unplugged = report and report.snapshot and report.snapshot.port_down_s is not None
+        is_missed = host in evidence.silences or host in evidence.probes or is_unplugged
+        is_named = any(each.away and host in each.hosts for each in evidence.bundle.ruled)
+        require(is_idle or is_missed or is_named, f"nothing shows that {host} is away")
+    fatal = (event.host for event in evidence.events.values() if event.is_fatal_record)
+    require(behind.isdisjoint(fatal), "a host under them has a fatal record")
 
 
 def check_path(finding: Finding, proof: Proof, evidence: Evidence) -> None:

@@ -31,6 +31,7 @@ TABLE_WIDTH = 230
     "--mode", type=click.Choice(list(modes.MODES)), default="attribution", show_default=True,
     help="attribution: each class of fault among decoys. everything: all kinds at once. "
     "hidden: a broken host that passes its tests, with few spares. "
+    "switch: a rack or a pod leaves the network. "
     "standby: a second fault as a standby or the other replicas take over. "
     "planned: a fault in the middle of an operator's work. "
     "storage: one rank waits for a file. "

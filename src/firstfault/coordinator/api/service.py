@@ -338,6 +338,8 @@ def _pool_of(last: Job, state: JobState) -> tuple[str, ...]:
 
 def _checked(job: dict[str, Any]) -> Job:
     """It gets a job file's checks and cautious defaults: the ledger keeps a bad job for good."""
+    if "topology" in job:
+        raise ValueError("a job that is sent names no `topology` file: give its `switches`")
     table = dict(job)
     tables: dict[str, Any] = {key: table.pop(key) for key in ("timing", "policy") if key in table}
     return validate({"job": table, **tables}, JobFile, "the job").spec()

@@ -8,7 +8,7 @@ from firstfault.job.spec import MAX_STALL_LIMIT_S
 from firstfault.sim.bench.job import REAL_TIMING
 from firstfault.sim.checker.holds import ALIKE_TO_HOLD, most_alike
 from firstfault.sim.checker.pool import RETURN_S
-from firstfault.sim.fuzz import kinds, pace, planned, takeovers
+from firstfault.sim.fuzz import kinds, pace, planned, switches, takeovers
 from firstfault.sim.fuzz.draft import BRIEF_JOB, UNCHANGED_SHARE, ScenarioDraft, small
 from firstfault.sim.fuzz.pace import Tables
 from firstfault.sim.fuzz.takeovers import PHASES
@@ -200,6 +200,16 @@ def _planned(rng: random.Random, seed: int) -> tuple[str, ScenarioDraft]:
     return label, draft
 
 
+def _switch(rng: random.Random, seed: int) -> tuple[str, ScenarioDraft]:
+    """A switch must be named for its own outage alone, and the job must get over it."""
+    label, draft = list(switches.OUTAGES)[seed % len(switches.OUTAGES)], switches.small(rng)
+    switches.OUTAGES[label](draft)
+    draft.tables["policy"] = {"max_full_restarts": 20}
+    draft.tables["expect"]["final_replicas"] = draft.job.seats
+    _allow_time(draft)
+    return label, draft
+
+
 def _any_moment(draft: ScenarioDraft, fault: Tables, of: str) -> Tables:
     rng, of_hosts = draft.rng, not fault["kind"].startswith("coord_")
     earlier = next(each for each in draft.tables["fault"] if each["id"] == of)
@@ -308,6 +318,7 @@ MODES: dict[str, Callable[[random.Random, int], tuple[str, ScenarioDraft]]] = {
     "hidden": _hidden,
     "standby": _standby,
     "planned": _planned,
+    "switch": _switch,
     "storage": _storage,
     "outage": _outage,
     "harmless": _harmless,

@@ -166,7 +166,7 @@ class Physics:
         """Whether the network carries a packet. Ranks of one host do not use it."""
         if source == destination or (source not in self.cut and destination not in self.cut):
             return True
-        if self._isolated(source) or self._isolated(destination):
+        if self._isolated(source, destination) or self._isolated(destination, source):
             return False
         return not any(
             destination in change.targets and (not fault.one_way or source == change.targets[0])
@@ -225,8 +225,14 @@ class Physics:
     def _on(self, name: str, kind: type[_F]) -> Iterator[_F]:
         return (fault for fault, _ in self._active.get(name, ()) if isinstance(fault, kind))
 
-    def _isolated(self, host: str) -> bool:
-        return self.port_down(host) or any(self._on(host, faults.SwitchDown))
+    def _isolated(self, host: str, other: str = "") -> bool:
+        """The racks of a pod whose switch is down still reach themselves."""
+        downs, scenario = list(self._on(host, faults.SwitchDown)), self._scenario
+        if not downs or self.port_down(host):
+            return self.port_down(host)
+        if scenario.fabric.leaf(host) != scenario.fabric.leaf(other):
+            return True
+        return not all(word.startswith("pod") for fault in downs for word in fault.target)
 
     def _held_by_another(self, fault: Fault, name: str) -> bool:
         return any(_hold(other) == _hold(fault) for other, _ in self._active.get(name, ()))

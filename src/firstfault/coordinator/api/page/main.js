@@ -229,9 +229,9 @@ const older = (list, shown) =>
 function incidentsView(incidents, shown) {
   const row = (one) =>
     incidentLink(one.number, { class: `row ${one.number === shown ? "chosen" : ""}`, "data-key": one.number },
-      el("b", {}, `${one.number}. ${one.hosts.slice(0, 2).join(", ") || one.outcome}`),
+      el("b", {}, `${one.number}. ${(one.switches.length ? one.switches : one.hosts).slice(0, 2).join(", ") || one.outcome}`),
       !one.hosts.length && one.leads.length > 0 && ` (lead: ${one.leads[0].host})`,
-      one.hosts.length > 2 && ` +${one.hosts.length - 2}`, claimPill(one), statusPill(one),
+      one.switches.length ? ` (${one.hosts.length} hosts)` : one.hosts.length > 2 && ` +${one.hosts.length - 2}`, claimPill(one), statusPill(one),
       one.closed && pill(one.cleared_by ? "cleared" : one.closed),
       el("small", {}, time(one.wall_ns), one.cost.brief && ` · ${one.cost.brief} lost${one.cost.settled ? "" : " so far"}`));
   return [

@@ -1,0 +1,51 @@
+"""Twelve hosts in six racks and three pods. A replica is one rack."""
+
+import pytest
+
+from tests.virtual.scenes import fault, outcome_of, scene
+
+JOB = {"tp": 1, "pp": 2, "dp": 6, "hosts_per_rack": 2, "racks_per_pod": 2, "spares": 6}
+
+
+def named(*faults, job=(), **tables):
+    outcome = outcome_of(scene(*faults, job=JOB | dict(job), **tables))
+    assert outcome.violations == []
+    return [(each.switches, each.hosts) for each in outcome.verdicts], outcome
+
+
+@pytest.mark.parametrize("job", [{}, {"elastic": False}, {"standby": 1}])
+@pytest.mark.parametrize(("switch", "hosts"), [("rack2", "45"), ("pod1", "4567")])
+def test_a_switch_is_named_and_its_hosts_return_unblamed(job, switch, hosts):
+    down = fault("switch_down", switch, for_s=8)
+    verdicts, outcome = named(down, job=job, duration_s=60)
+    assert verdicts == [([switch], [f"h{each}" for each in hosts])]
+    assert outcome.verdicts[0].fault_at_s is None and outcome.final.aside == []
+
+
+def test_so_is_one_that_only_its_hosts_ports_show():
+    assert named(fault("nic_down", "h4", "h5"))[0] == [(["rack2"], ["h4", "h5"])]
+
+
+def test_so_is_a_rack_of_spares_that_the_job_has_taken():
+    down = fault("switch_down", "rack6", on="recovered", of="gpu_fatal")
+    verdicts, _ = named(fault("gpu_fatal", "h0"), down, duration_s=20)
+    assert verdicts[1:] == [(["rack6"], ["spare0", "spare1"])]
+
+
+def test_none_is_named_while_an_idle_spare_under_it_answers():
+    dead = fault("host_crash", "spare0", "spare1", on="recovered", of="gpu_fatal")
+    verdicts, _ = named(fault("gpu_fatal", "h0"), dead, job={"hosts_per_rack": 3}, duration_s=20)
+    assert verdicts[1:] == [([], ["spare0", "spare1"])]
+
+
+def test_nor_for_hosts_of_two_racks():
+    assert named(fault("host_crash", "h5", "h6"))[0] == [([], ["h5", "h6"])]
+
+
+def test_nor_for_a_replica_that_hangs():
+    assert not any(switches for switches, _ in named(fault("gpu_hang", "h4", "h5"))[0])
+
+
+def test_a_host_that_dies_elsewhere_at_that_moment_has_its_own_verdict():
+    verdicts, _ = named(fault("switch_down", "rack2"), fault("host_crash", "h9"))
+    assert verdicts == [(["rack2"], ["h4", "h5"]), ([], ["h9"])]
