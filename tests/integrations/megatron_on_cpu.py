@@ -1,9 +1,15 @@
 """Megatron-Core knows only GPUs. Without one, importing this makes the CPU answer to "cuda"."""
 
+import sys
+import typing
+from collections import defaultdict
 from contextlib import nullcontext
 from unittest.mock import Mock
 
 import torch
+import typing_extensions
+
+vars(typing).setdefault("override", typing_extensions.override)  # all that 0.19 needs of 3.12
 
 
 def on_host(make):
@@ -17,9 +23,19 @@ def type_name(tensor, *arguments, plain=torch.Tensor.type):
     return plain(tensor, *arguments) if arguments else plain(tensor).replace(".", ".cuda.")
 
 
+def for_megatron_lm(answer, plain):
+    """PyTorch and firstfault must go on seeing no GPU."""
+
+    def ask():
+        caller = sys._getframe(1).f_globals["__name__"]
+        return answer if caller == "megatron.training.initialize" else plain()
+
+    return ask
+
+
 if not torch.cuda.is_available():
     torch.compile = lambda function, **_: function  # its fused kernels would need a compiler
-    for name in ("tensor", "zeros", "ones", "empty", "arange"):
+    for name in ("tensor", "zeros", "ones", "empty", "arange", "rand"):
         setattr(torch, name, on_host(getattr(torch, name)))
     torch.Tensor.type, torch.Tensor.cuda = type_name, lambda tensor, *_, **__: tensor
     vars(torch.cuda).update(
@@ -32,7 +48,14 @@ if not torch.cuda.is_available():
         Stream=Mock(),
         current_stream=Mock(),
         stream=nullcontext,
+        is_available=for_megatron_lm(True, torch.cuda.is_available),
+        device_count=for_megatron_lm(1, torch.cuda.device_count),
+        set_device=int,
+        set_rng_state=torch.set_rng_state,
+        memory_stats=lambda *_, **__: defaultdict(int),
+        get_device_properties=lambda *_: Mock(major=9, minor=0),
     )
+    sys.modules["megatron.core.transformer.moe.ops.paged_stash"] = Mock()  # it needs Triton
     from megatron.core.tensor_parallel import random
 
     random._get_cuda_rng_state = lambda **_: torch.get_rng_state()

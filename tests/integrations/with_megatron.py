@@ -155,7 +155,8 @@ def load(folder):
     return {"first_step": state["step"], "first_sample": scheduler.num_steps}
 
 
-if __name__ == "__main__":  # Megatron saves with a process that it spawns
+if __name__ == "__main__":
+    del __file__  # or the process that Megatron spawns for its saves would import all this again
     if has("ddp"):
         dist.init_process_group()
     else:

@@ -3,13 +3,10 @@
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NamedTuple
 
-from megatron.core import parallel_state
 from megatron.core.utils import get_model_config
 
-from firstfault.integrations.megatron import settings, state
 from firstfault.integrations.megatron.passes import ForwardStep, Passes
-from firstfault.torch import RefusalError, Training
-from firstfault.torch.checks.seal import EVERYTHING
+from firstfault.torch import Training
 from firstfault.torch.state.tracked import Stateful
 
 
@@ -46,51 +43,37 @@ def train(
     `read(n)` gives microbatch n of the whole run. `first_step` and `first_sample` are those of a
     checkpoint of Megatron's that the job began from. `options` go to Megatron's schedule.
     """
-    chunks, optimizers = model if isinstance(model, list) else [model], state.unchained(optimizer)
-    settings.check(chunks, optimizers)
-    state.gather_after_each_update(chunks)
-    # The job's *batch* has a microbatch for each of Megatron's data-parallel ranks in a replica. An
-    # interleaved schedule takes those only in whole groups.
-    group = get_model_config(chunks[0]).microbatch_group_size_per_vp_stage if chunks[1:] else 1
-    inner = parallel_state.get_data_parallel_group()
-    width = int(inner.size())
-    size = micro_batch_size * int(group) * width
-    if first_sample % micro_batch_size:
-        raise RefusalError(f"first_sample is {first_sample}, which lies within a microbatch")
-    first = first_sample // micro_batch_size + inner.rank()
+    chunks = model if isinstance(model, list) else [model]
+    passes = Passes(job, chunks, optimizer, micro_batch_size, seed)
+    config = get_model_config(chunks[0])
+    if chunks[0].ddp_config.overlap_grad_reduce and config.no_sync_func is None:
+        pauses = [chunk.no_sync for chunk in chunks]
+        config.no_sync_func = pauses if pauses[1:] else pauses[0]
+    options |= {"micro_batch_size": micro_batch_size, "seq_length": seq_length}
+    passes.track(scheduler, track)
 
     def samples() -> int:
-        return first_sample + job.batches * size
+        return first_sample + job.batches * passes.size
 
     def batches() -> int:
         asked = global_batch_size(samples()) if callable(global_batch_size) else global_batch_size
-        if asked < size or asked % size:
-            raise RefusalError(
-                f"global_batch_size is {asked}, but with a micro_batch_size of {micro_batch_size} "
-                f"this job needs a multiple of {size}"
-            )
-        return asked // size
+        return passes.batches(asked)
 
-    gradients = state.gradients(chunks, optimizers)
-    options |= {"micro_batch_size": micro_batch_size, "seq_length": seq_length}
-    job.track(*state.to_track(chunks, optimizers, scheduler), *track, ignore=[EVERYTHING])
-    passes = Passes(chunks, optimizer, gradients, forward_step, read, seed, options)
+    def data(numbers: list[int]) -> list[Any]:
+        return [map(read, numbers) for _ in chunks]
 
     def run() -> Iterator[Result]:
         while step := job.begin(steps - first_step, global_batches=batches()):
             total = batches()  # a process that has just joined has a later state than it asked with
-            passes.clear()
-            for dealt in step.rounds(buffers=gradients, sums=passes.sums):
-                places = (batch * group + index for batch in dealt for index in range(group))
-                passes.run((first + place * width for place in places), len(dealt) * group)
-            if not job.reduce(step):
+            if not passes.attempt(step, samples(), forward_step, data, **options):
                 continue
-            tokens, losses = passes.finish(total, group)
+            tokens, losses = passes.finish(total)
             _, norm, _ = optimizer.step()
             optimizer.zero_grad()
             if scheduler:
-                scheduler.step(increment=total * size)
+                scheduler.step(increment=total * passes.size)
             job.end(step)
             yield Result(first_step + step.number + 1, samples(), losses, tokens, norm)
+        passes.weights.gather()
 
     return run()

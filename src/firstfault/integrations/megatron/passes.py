@@ -5,7 +5,9 @@ others. So its number seeds its dropout, and its loss is not divided by their nu
 What Megatron derives from counts over the whole batch waits until the step is decided.
 """
 
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from functools import partial
 from itertools import tee
 from typing import Any
 
@@ -18,87 +20,132 @@ from megatron.core.pipeline_parallel import get_forward_backward_func
 from megatron.core.tensor_parallel import model_parallel_cuda_manual_seed
 from megatron.core.utils import get_model_config
 
-from firstfault.torch import RefusalError
+from firstfault.integrations.megatron import settings, state
+from firstfault.integrations.megatron.experts import Experts
+from firstfault.integrations.megatron.weights import Weights
+from firstfault.torch import RefusalError, Step, Training
+from firstfault.torch.checks.seal import EVERYTHING
+from firstfault.torch.state.tracked import Stateful
 
 MAX_LOSSES = 64  # that a loss function reports
 
 ForwardStep = Callable[..., Any]
+Data = Callable[[list[int]], list[Any]]  # for each chunk, an iterator over those microbatches
 
 
 class Passes:
+    """The job's *batch* has a microbatch for each of Megatron's data-parallel ranks in a replica.
+
+    An interleaved schedule takes only whole groups of those, so a batch is then one such group.
+    """
+
     def __init__(
-        self,
-        chunks: list[Any],
-        optimizer: Any,
-        gradients: list[torch.Tensor],
-        forward_step: ForwardStep,
-        read: Callable[[int], Any],
-        seed: int,
-        options: Mapping[str, Any],
+        self, job: Training, chunks: list[Any], optimizer: Any, micro_batch_size: int, seed: int
     ) -> None:
-        self._chunks, self._gradients, self._options = chunks, gradients, options
-        self._forward_step, self._read, self._seed = forward_step, read, seed
+        self._optimizers = optimizers = state.unchained(optimizer)
+        settings.check(chunks, optimizers)
+        self._job, self._chunks, self._seed = job, chunks, seed
         self._config = config = get_model_config(chunks[0])
+        self._scale_loss, self._gradients = (
+            optimizer.scale_loss,
+            state.gradients(chunks, optimizers),
+        )
+        self.weights, self._experts = Weights(chunks, optimizers), Experts(chunks)
+        self.group = int(config.microbatch_group_size_per_vp_stage) if chunks[1:] else 1
+        self._inner, self._micro = parallel_state.get_data_parallel_group(), micro_batch_size
+        self.size = micro_batch_size * self.group * int(self._inner.size())  # of a batch
         self._tokens = torch.zeros((), dtype=torch.int64, device="cpu")
         self._losses = torch.zeros(MAX_LOSSES, 2, dtype=torch.float64, device="cpu")
         self._names: list[str] = []  # of those
-        self.sums = [self._tokens, self._losses]
-        self._running = self._done = 0  # microbatches of this attempt
-        scale = config.grad_scale_func or optimizer.scale_loss
-        self._finalize_in_world = config.finalize_model_grads_func or finalize_model_grads
-        config.finalize_model_grads_func, config.grad_scale_func = self._finalize, scale
-        if not config.calculate_per_token_loss:  # Megatron has divided by those that are running
-            config.grad_scale_func = lambda loss: scale(loss) * self._running
-        if chunks[0].ddp_config.overlap_grad_reduce and config.no_sync_func is None:
-            pauses = [chunk.no_sync for chunk in chunks]
-            config.no_sync_func = pauses if len(chunks) > 1 else pauses[0]
+        self._sums = [self._tokens, self._losses, *self._experts.sums]
 
-    def clear(self) -> None:
-        self._done = 0
-        for each in self.sums:
+    def track(self, scheduler: Any, others: Iterable[Stateful]) -> None:
+        shared = *self.weights.modules(), *state.to_track(self._optimizers, scheduler), *others
+        self._job.track(*shared, on_load=self.weights.on_load, ignore=[EVERYTHING])
+
+    def batches(self, samples: int) -> int:
+        """In a step of so many."""
+        if samples < self.size or samples % self.size:
+            raise RefusalError(
+                f"global_batch_size is {samples}, but with a micro_batch_size of {self._micro} "
+                f"this job needs a multiple of {self.size}"
+            )
+        return samples // self.size
+
+    def numbers(self, first_sample: int, batches: Iterable[int]) -> list[int]:
+        """This rank's microbatches in those batches, which count from that sample."""
+        if first_sample % self._micro:
+            raise RefusalError(
+                f"{first_sample} samples are trained, which is no multiple of the "
+                f"micro_batch_size of {self._micro}"
+            )
+        first, width = first_sample // self._micro + self._inner.rank(), self._inner.size()
+        places = (batch * self.group + index for batch in batches for index in range(self.group))
+        return [first + place * width for place in places]
+
+    def attempt(
+        self, step: Step, first_sample: int, forward_step: ForwardStep, data: Data, **options: Any
+    ) -> bool:
+        """Returns whether the step is decided. `options` go to Megatron's schedule."""
+        first_batch, has_run = self._job.batches, False
+        self.weights.begin_attempt()
+        self._experts.clear()
+        for each in self._sums:
             each.zero_()
         self._clear_gradients()
+        for dealt in step.rounds(buffers=self._gradients, sums=self._sums):
+            if not len(dealt):
+                continue
+            if has_run:  # these are a lost replica's
+                self._clear_gradients()  # they have been set aside, and the buckets must begin anew
+            has_run = True
+            numbers = self.numbers(first_sample, (each - first_batch for each in dealt.to_do))
+            # Each is drawn only as it begins, so twins' positions compare when their shares differ.
+            drawn = (batch for batch in dealt for _ in range(self.group))
+            paced = (number for _, number in zip(drawn, numbers, strict=True))
+            iterators = data(numbers)
+            with self._summing(len(numbers)):
+                reports = get_forward_backward_func()(
+                    forward_step_func=self._seeded(forward_step, tee(paced, len(self._chunks))),
+                    data_iterator=iterators if iterators[1:] else iterators[0],
+                    model=self._chunks,
+                    num_microbatches=len(numbers),
+                    **options,
+                )
+            next(paced, None)  # which ends the last
+            self._note_losses(reports)
+        return self._job.reduce(step)
 
-    def run(self, numbers: Iterator[int], count: int) -> None:
-        """Adds these microbatches to the attempt. A second call is for those of a lost replica.
-
-        Each is drawn only as it begins, which keeps the positions of twins comparable when their
-        shares differ.
-        """
-        if not count:
-            return
-        if self._done:
-            self._clear_gradients()  # they have been set aside, and the buckets must begin anew
-        self._running, self._done = count, self._done + count
-        copies = tee(numbers, 2 * len(self._chunks))
-        data = [map(self._read, each) for each in copies[::2]]
-        reports = get_forward_backward_func()(
-            forward_step_func=self._seeded(copies[1::2]),
-            data_iterator=data if len(data) > 1 else data[0],
-            model=self._chunks,
-            num_microbatches=count,
-            **self._options,
-        )
-        next(numbers, None)  # which ends the last
-        self._note_losses(reports)
-
-    def finish(self, batches: int, group: int) -> tuple[int | None, dict[str, float]]:
-        """Once the gradients are a mean over batches of so many microbatches in each rank.
-
-        Returns the tokens and the losses.
-        """
+    def finish(self, batches: int) -> tuple[int | None, dict[str, float]]:
+        """Once the gradients are a mean over so many batches. Returns the tokens and the losses."""
         tokens = int(self._tokens) if self._config.calculate_per_token_loss else None
-        factor = 1 / group if tokens is None else batches / max(tokens, 1)
+        factor = 1 / self.group if tokens is None else batches / max(tokens, 1)
         if self._gradients and factor != 1:
             torch._foreach_mul_(self._gradients, factor)
+        self._experts.finish()
         means = (self._losses[:, 0] / self._losses[:, 1]).tolist()
         return tokens, dict(zip(self._names, means, strict=False))
+
+    @contextmanager
+    def _summing(self, running: int) -> Iterator[None]:
+        config = self._config
+        before = config.grad_scale_func, config.finalize_model_grads_func
+        scale = config.grad_scale_func or self._scale_loss
+        divisor = 1 if config.calculate_per_token_loss else running  # which Megatron applies
+        config.grad_scale_func = lambda loss: scale(loss) * divisor
+        config.finalize_model_grads_func = partial(
+            self._finalize, before[1] or finalize_model_grads
+        )
+        try:
+            yield
+        finally:
+            config.grad_scale_func, config.finalize_model_grads_func = before
 
     def _clear_gradients(self) -> None:
         for chunk in self._chunks:
             chunk.zero_grad_buffer()
 
-    def _seeded(self, numbers: Sequence[Iterator[int]]) -> ForwardStep:
+    def _seeded(self, plain: ForwardStep, numbers: Sequence[Iterator[int]]) -> ForwardStep:
         """Every schedule gives each chunk its microbatches in order."""
         stage = parallel_state.get_pipeline_model_parallel_rank()
 
@@ -106,16 +153,19 @@ class Passes:
             place = self._chunks.index(chunk)
             key = repr((self._seed, next(numbers[place]), stage, place))
             model_parallel_cuda_manual_seed(xxhash.xxh3_64_intdigest(key.encode()) >> 2)
-            return self._forward_step(data, chunk, *more)
+            return plain(data, chunk, *more)
 
         return forward_step
 
-    def _finalize(self, chunks: list[Any], tokens: torch.Tensor | None, **options: Any) -> None:
+    def _finalize(
+        self, plain: Any, chunks: list[Any], tokens: torch.Tensor | None, **options: Any
+    ) -> None:
         if tokens is not None:  # which only the last stage has counted
             dist.all_reduce(tokens, group=parallel_state.get_pipeline_model_parallel_group())
             dist.all_reduce(tokens, group=_data_group())
             self._tokens += tokens.cpu()
-        self._finalize_in_world(chunks, None, **options)
+        with self._experts.counting():
+            plain(chunks, None, **options)
 
     def _note_losses(self, reports: Sequence[Mapping[str, Any]]) -> None:
         """Each is a number, or a sum and a count, as in Megatron-LM."""

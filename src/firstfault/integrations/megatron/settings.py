@@ -14,15 +14,17 @@ from megatron.core.utils import get_model_config
 from firstfault.integrations import check_hooks, check_settings, check_version
 
 _OPTIMIZERS = DistributedOptimizer, Float16OptimizerWithFloat16Params, FP32Optimizer
-_OF_MODEL = "fp16", "fp8", "fp4", "qk_clip", "hybrid_context_parallel", "num_moe_experts"
+_OF_MODEL = "fp16", "fp8", "fp4", "qk_clip", "hybrid_context_parallel"
 _OF_WRAPPER = ("fp8_param_gather",)
 _OF_OPTIMIZER = (
     "optimizer_cpu_offload", "overlap_param_gather_with_optimizer_step",
     "use_precision_aware_optimizer",
 )  # fmt: skip
 _HOOKS = (
-    "disable_forward_pre_hook params_with_grad remove_forward_pre_hook_handles zero_grad_buffer"
+    "bucket_groups enable_forward_pre_hook expert_parallel_bucket_groups params_with_grad "
+    "remove_forward_pre_hook_handles start_param_sync zero_grad_buffer"
 )
+_OVER_THE_STEP = "global_aux_loss", "quantile_balancing"  # ways to balance experts
 
 
 def check(chunks: Sequence[Any], optimizers: Sequence[Any]) -> None:
@@ -35,6 +37,8 @@ def check(chunks: Sequence[Any], optimizers: Sequence[Any]) -> None:
     configs = [(model, _OF_MODEL), (wrapper, _OF_WRAPPER)]
     configs += [(each.config, _OF_OPTIMIZER) for each in optimizers]
     flags = {name: getattr(config, name, None) for config, names in configs for name in names}
+    balancing = model.moe_router_load_balancing_type  # one name, or a list
+    flags |= {name: name in balancing for name in _OVER_THE_STEP}
     others = {
         "cuda_graph_impl": getattr(model, "cuda_graph_impl", "none") != "none",
         "num_distributed_optimizer_instances, whose place the replicas take": (

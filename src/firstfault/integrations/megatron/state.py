@@ -9,7 +9,6 @@ from typing import Any
 
 import torch
 from megatron.core.optimizer import ChainedOptimizer, DistributedOptimizer
-from megatron.core.utils import get_model_config
 
 from firstfault.torch.state.tracked import Stateful
 
@@ -20,14 +19,10 @@ def unchained(optimizer: Any) -> list[Any]:
     return [] if getattr(optimizer, "is_stub_optimizer", False) else [optimizer]
 
 
-def to_track(chunks: Sequence[Any], optimizers: Sequence[Any], scheduler: Any) -> list[Stateful]:
+def to_track(optimizers: Sequence[Any], scheduler: Any) -> list[Stateful]:
     for each in optimizers:
         _detach_shards(each)
-    return [
-        *(chunk.module for chunk in chunks),
-        *(each.optimizer for each in optimizers),
-        *([Schedule(scheduler)] if scheduler else []),
-    ]
+    return [*(each.optimizer for each in optimizers), *([Schedule(scheduler)] if scheduler else [])]
 
 
 def gradients(chunks: Sequence[Any], optimizers: Sequence[Any]) -> list[torch.Tensor]:
@@ -43,16 +38,6 @@ def gradients(chunks: Sequence[Any], optimizers: Sequence[Any]) -> list[torch.Te
         for bucket in buckets
         for parameter, ranges in bucket["param_map"].items()
     ]
-
-
-def gather_after_each_update(chunks: Sequence[Any]) -> None:
-    """Twins compare, copy and save whole weights between steps, so no gather can be put off."""
-    for chunk in chunks:
-        if chunk.remove_forward_pre_hook_handles:
-            chunk.disable_forward_pre_hook()
-    for chunk in chunks:
-        chunk.ddp_config.overlap_param_gather = chunk.use_forward_hook = False
-        get_model_config(chunk).param_sync_func = None
 
 
 def _detach_shards(optimizer: Any) -> None:
