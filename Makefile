@@ -16,7 +16,11 @@ TORCH_VENV := $(VENV)/torch-$(TORCH)
 TORCH_EXTRAS := $(if $(filter 2.11.%,$(TORCH)),torchtitan==0.2.2 "tokenizers<1")
 TORCH_TESTS ?= tests/pytorch tests/run tests/titan
 
-.PHONY: demo install-tests test test-untimed test-processes test-bugs test-torch test-gpu test-slurm lint
+# Megatron-LM's loop is in megatron-core from 0.17 on. Those releases ask for Python 3.12, of which
+# the tests supply the one name that they use. The older release in the venv is tested too.
+MEGATRON_PACKAGE := $(VENV)/megatron-lm
+
+.PHONY: demo install-tests test test-untimed test-processes test-bugs test-megatron-lm test-torch test-gpu test-slurm lint
 
 demo: $(VENV)/.installed
 	$(BIN)/firstfault demo
@@ -43,6 +47,13 @@ test-bugs: $(VENV)/.installed-test
 test-torch: $(TORCH_VENV)/.installed
 	$(TORCH_VENV)/bin/pytest -q $(LANES) -m "not processes" $(TORCH_TESTS)
 
+# Runs the pretrain_gpt.py of a checkout: `make test-megatron-lm MEGATRON_LM=/path/to/Megatron-LM`.
+test-megatron-lm: $(VENV)/.installed-test
+	$(BIN)/pip install -q --no-deps --target $(VENV)/megatron-lm-needs pybind11 six triton
+	export PYTHONPATH=$(abspath $(VENV)/megatron-lm-needs) PATH=$(abspath $(BIN)):$$PATH \
+	  && $(MAKE) -C $(MEGATRON_LM)/megatron/core/datasets \
+	  && MEGATRON_LM=$(abspath $(MEGATRON_LM)) pytest -q tests/integrations/test_megatron_lm.py
+
 test-gpu: $(VENV)/.installed-test
 	$(BIN)/pytest -q -n 4 tests/gpu
 
@@ -65,6 +76,8 @@ $(VENV)/.installed: pyproject.toml | $(BIN)/pip
 
 $(VENV)/.installed-test: pyproject.toml | $(BIN)/pip
 	$(BIN)/pip install -q -e ".[test,lint,torch,transformers,lightning,megatron,etcd]" torch==2.13.0
+	$(BIN)/pip install -q --upgrade --no-deps --target $(MEGATRON_PACKAGE) --only-binary :all: \
+	  --python-version 3.12 --ignore-requires-python megatron-core==0.19.2
 	touch $@
 
 $(TORCH_VENV)/.installed: pyproject.toml
