@@ -61,7 +61,12 @@ if not torch.cuda.is_available():
     random._get_cuda_rng_state = lambda **_: torch.get_rng_state()
     random._set_cuda_rng_state = lambda state, **_: torch.set_rng_state(state)
 
-    # In place of a fused Adam, Megatron uses PyTorch's. Its load then lacks each parameter's step.
+    from megatron.core.transformer.moe import moe_utils
+
+    vars(moe_utils).setdefault("te_general_gemm", None)  # which 0.16 forgets
+
+    # In place of a fused Adam, Megatron uses PyTorch's. Its load then lacks each parameter's step,
+    # and cannot describe an optimizer that has not stepped.
     from megatron.core.optimizer import DistributedOptimizer
 
     def set_states(
@@ -72,4 +77,12 @@ if not torch.cuda.is_available():
         state["step"] = state["step"].clone()
         plain(self, parameter, tensors | {"step": state["step"]})
 
+    def state_dict(self, plain=DistributedOptimizer.state_dict):
+        groups = () if self.optimizer.state else self.optimizer.param_groups
+        for each in (each for group in groups for each in group["params"]):
+            moments = {name: torch.zeros_like(each) for name in ("exp_avg", "exp_avg_sq")}
+            self.optimizer.state[each] = {"step": torch.zeros(()), **moments}
+        return plain(self)
+
     DistributedOptimizer._set_main_param_and_optimizer_states = set_states
+    DistributedOptimizer.state_dict = state_dict

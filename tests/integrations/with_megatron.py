@@ -93,6 +93,7 @@ def forward_step(data, model):
     tokens, mask = next(data)
     if not has("ddp"):
         cue("pass", job.step)
+        assert bool(model.remove_forward_pre_hook_handles) == has("overlap")  # which gather
 
     def loss_of(losses):
         total, count = (losses * mask).sum(), mask.sum().int()
@@ -146,7 +147,6 @@ def sharded_state(is_loading):
 
 
 def load(folder):
-    optimizer.step()  # without Apex or Transformer Engine, Megatron cannot describe a new one
     state = dist_checkpointing.load(sharded_state(is_loading=True), folder)
     for at, chunk in enumerate(chunks):
         chunk.module.load_state_dict(state[f"model{at}"])

@@ -6,9 +6,9 @@ package has that script, so otherwise it is the short one below, with ragged lab
 
 # ruff: noqa: E402
 import os
-import runpy
 import sys
 import warnings
+from pathlib import Path
 
 warnings.filterwarnings("ignore", module="megatron")
 if CHECKOUT := os.environ.get("MEGATRON_LM"):
@@ -89,6 +89,7 @@ if __name__ == "__main__":
         with_cues()
         make_elastic(checkpoint_steps=5)
     if CHECKOUT:
-        runpy.run_path(f"{CHECKOUT}/pretrain_gpt.py", run_name="__main__")
+        script = Path(CHECKOUT, "pretrain_gpt.py")
+        exec(compile(script.read_text(), script, "exec"), {"__name__": "__main__"})
     else:
         pretrain_briefly()
