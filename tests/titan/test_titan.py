@@ -91,3 +91,9 @@ def test_it_trains_as_torchtitan_does_and_survives_a_kill(run, options, tmp_path
     )
     ours, theirs = (torch.load(tmp_path / name / "weights-0") for name in ("healthy", "plain"))
     assert max((a - b).abs().max().item() for a, b in zip(ours, theirs, strict=True)) < ROUNDING
+
+
+def test_torchtitans_own_checkpoints_are_refused_by_name(run, options):  # noqa: F811
+    given = *options("own"), "--checkpoint.enable"
+    job = run("--elastic", "--local-hosts=1", SCRIPT, "healthy", *given)
+    assert job.wait() == 1 and "checkpoint.enable" in job.told("the job has failed")[0]
