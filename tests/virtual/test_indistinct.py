@@ -83,6 +83,20 @@ def test_the_others_train_on_beside_an_adapter_that_drops_only_the_jobs_traffic(
     assert last.at_s > 20 and set(last.members) == {0, 2}
 
 
+@pytest.mark.usefixtures("probes_pass")
+def test_the_others_train_on_beside_one_path_that_drops_only_the_jobs_traffic():
+    assert bad_adapter(("h0",), for_s=30).steps[-1].at_s > 20
+
+
+def test_of_a_second_such_path_the_end_goes_that_the_first_had_too(probes_pass):
+    times_s = {"h1": 5.0, "h2": 20.0}
+    paths = (fault("path_blackhole", h, "h0", id=h, at_s=at_s) for h, at_s in times_s.items())
+    job, timing = {"tp": 1, "pp": 1, "dp": 3}, REAL | {"step_s": 2.0}
+    scenario = scene(*paths, job=job, timing=timing, duration_s=34)
+    last = Run(scenario, run(scenario)).steps[-1]
+    assert last.at_s > 30 and last.members == (2,)
+
+
 def test_but_nobody_sits_out_for_a_brief_loss(probes_pass):
     assert {len(step.members) for step in bad_adapter(("h0", "h2"), for_s=2).steps} == {3}
 

@@ -8,7 +8,6 @@ from firstfault.sim.fuzz.trial import trial
 from firstfault.sim.virtual.run import run
 from tests.virtual.scenes import fault, scene
 from tests.virtual.starving import KINDS, starved
-from tests.virtual.test_indistinct import bad_adapter, probes_pass  # noqa: F401
 from tests.virtual.test_innocents import REAL
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
@@ -27,11 +26,6 @@ def test_a_hang_is_named_in_time_by_processes_that_run_a_twentieth_of_the_time(w
     with starved(KINDS[who], 6.0):
         seen = played(fault("gpu_hang", "h1", at_s=20), job=THREE, timing=timing, duration_s=85)
     assert not list(late_verdicts(seen))
-
-
-@pytest.mark.usefixtures("probes_pass")
-def test_the_others_train_on_beside_one_path_that_drops_only_the_jobs_traffic():
-    assert bad_adapter(("h0",), for_s=30).steps[-1].at_s > 20
 
 
 FLAT = THREE | {"elastic": False}

@@ -7,7 +7,7 @@ coordinator may be behind. It only makes other hosts probe that one. A host is *
 - it is not heard, two hosts' probes of it go unanswered, and none is answered or refused; or
 - it is heard, and most of a *panel* of hosts from all over the job cannot reach it; or
 - probes reach it, but the job's connections with several others, and no other's, stay stuck; or
-- it is the chosen end of a dead path between two hosts that exchange data.
+- it is the chosen end of a dead or stuck path between two hosts that exchange data.
 
 Probes fail from both sides of a cut, and whoever happened to probe a host may all be on the other
 one. So a host that is heard is judged only by its panel, and a path only once both ends' have told,
@@ -267,8 +267,20 @@ class Reach:
 
     def _dropping(self, failed: dict[str, dict[str, float]]) -> set[str]:
         since_s = self._now_s - STUCK_SETTLES * self._roster.timing.settle_s
-        hubs = self._stuck.hubs(self._trains, since_s)
-        return {host for host in hubs if self.is_heard(host) and host not in failed}
+        hubs, holders = self._stuck.hubs(self._trains, since_s), self._state.replicas.holders
+
+        def is_sound(host: str) -> bool:
+            return self.is_heard(host) and host not in failed
+
+        # Nothing shows which end of a lone path is at fault, but the job needs only one to go.
+        lone = [e for e in self._stuck.lone(self._trains, since_s) if all(map(is_sound, e))]
+        again = self._stuck.hubs(bool, self._now_s)  # counting paths to hosts that have left
+
+        def dispensable(host: str) -> tuple[bool, bool, int]:
+            joins = holders.isdisjoint(self._state.replicas_on([host]))
+            return joins, host in again, self._state.places[host]
+
+        return set(filter(is_sound, hubs)) | {max(ends, key=dispensable) for ends in lone}
 
     def _gone(self, suspects: set[str]) -> set[str]:
         awake = (hosts for by, hosts in self._unanswered.items() if self._is_a_witness(by))

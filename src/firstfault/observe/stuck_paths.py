@@ -1,5 +1,6 @@
 """Hosts whose adapter drops the job's own traffic, and lets probes through."""
 
+from collections import Counter
 from collections.abc import Callable
 
 from firstfault.attribution.sides import hubs_of
@@ -26,10 +27,20 @@ class StuckPaths:
 
     def hubs(self, counts: Callable[[str], bool], since_s: float) -> set[str]:
         """Where the paths meet that have been stuck since then, of which one alone shows no end."""
-        paths = {
+        paths = self._paths(counts)
+        return hubs_of(paths) & hubs_of(ends for ends, at_s in paths.items() if at_s <= since_s)
+
+    def lone(self, counts: Callable[[str], bool], since_s: float) -> set[tuple[str, str]]:
+        """The paths that have been stuck since then, and whose ends have no other that is."""
+        paths = self._paths(counts)
+        count = Counter(host for ends in set(map(frozenset, paths)) for host in ends)
+        lasting = ((min(ends), max(ends)) for ends, at_s in paths.items() if at_s <= since_s)
+        return {ends for ends in lasting if all(count[host] == 1 for host in ends)}
+
+    def _paths(self, counts: Callable[[str], bool]) -> dict[tuple[str, str], float]:
+        return {
             (host, to): at_s
             for host, stuck in self._since_s.items()
             for to, at_s in stuck.items()
             if counts(host) and counts(to)
         }
-        return hubs_of(paths) & hubs_of(ends for ends, at_s in paths.items() if at_s <= since_s)
