@@ -12,7 +12,7 @@ pytestmark = pytest.mark.job
 # One batch for each replica. Each process ends by training the batches that counted in plain
 # PyTorch, as the lowest of them noted.
 SCRIPT = """
-import copy
+import copy, time
 import torch.distributed as dist
 from torch import nn
 from cues import cue, dawdle, has
@@ -43,6 +43,8 @@ for step in job.steps(int(sys.argv[1]), manual=not has("automatic")):
         own.batches += 1
         is_broken = has(f"wrong {job.host}") and step.number >= 3
         job.share(loss=backward(model, step.batch, 1.05 if is_broken else 1.0))
+        if has("timed"):
+            time.sleep(2.5 if job.host == "spare0" and step.number >= 5 else 0.5)
         cue("pass", step.number)
         if not has("automatic"):
             step.reduce()
@@ -51,7 +53,7 @@ for step in job.steps(int(sys.argv[1]), manual=not has("automatic")):
     if dist.get_rank() == 0 and not step.is_warm_up:
         note(number=step.number, committed=step.committed, batches=list(step.batches.values()),
              members=list(step.members), batch=step.batch, stood_by=stood_by, leads=job.leads,
-             generation=job.generation, replicas=job.replicas)
+             host=job.host, generation=job.generation, replicas=job.replicas)
     if step.committed:
         dawdle(0.5)
         if is_broken and step.number == 14:
@@ -172,6 +174,13 @@ def test_a_wrong_shadow_costs_one_test_and_only_it_is_named(train):
     assert done.named == ["spare0"] and not short(done, 2)
     again = [n for n in done.notes if n.get("committed") is False and n["replica"] == 0]
     assert len([each for each in again if 0 < each["number"] < 8]) == 2
+
+
+def test_nobody_waits_for_a_slow_shadow_and_its_trials_name_it(train):
+    done = train(SCRIPT, 45, "timed")
+    assert done.named == ["spare0"] and not short(done, 2)
+    slow = [n for n in done.notes if n.get("host") == "spare0" and n["number"] >= 5]
+    assert slow and not any(each["committed"] for each in slow)
 
 
 @pytest.mark.parametrize("total", [7, 4], ids=["all share", "one shadows"])

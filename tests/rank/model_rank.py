@@ -21,7 +21,7 @@ from firstfault.rank.routes import Route, Routes
 from tests.rank.model_batches import Violation
 
 TORN = ("torn",)
-_ONLY_PUBLISHED = {"moves", "_shown", "done", "familiar", "_connected_ahead", "_turn"}
+_ONLY_PUBLISHED = {"moves", "_shown", "done", "familiar", "_connected_ahead", "_turn", "is_routine"}
 
 
 @dataclass(frozen=True)

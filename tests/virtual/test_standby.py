@@ -163,11 +163,60 @@ def test_a_shadow_shows_a_quiet_error_long_before_a_patrol_would(host, job):
     assert outcome.cost.step_parts_s["repeats"] == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is timed as any slow host is")
 def test_a_slow_shadow_holds_up_at_most_one_step():
     slow = fault("straggler", "spare0", at_s=25.0)
     outcome = play(slow, job=JOB | {"pp": 1, "standby": 1}, duration_s=90).outcome
     assert sum(each > 11 for each in lengths_s(outcome)) <= 1
+
+
+SHADOW = {"job": JOB | {"pp": 1, "standby": 1}, "timing": {"step_s": 4.0, "resync_s": 10.0}}
+
+
+def test_it_is_named_for_its_trials_and_swapped_while_nobody_waits():
+    job = play(fault("straggler", "spare0", at_s=13.0), duration_s=100, **SHADOW)
+    assert job.answers == [("attributed", "spare0")] and job.plans == [("partial", 4)]
+    assert "sits out" in job.state.incidents[0].verdict.summary
+    assert sorted(lengths_s(job.outcome))[-2] <= 4.1 and set(job.outcome.step_batches) == {4}
+    assert job.state.replicas.holders == {0, 1, 2, 3, 4}
+
+
+def test_one_that_is_up_to_speed_again_stays_and_is_not_named():
+    job = play(fault("straggler", "spare0", at_s=13.0, for_s=15), duration_s=56, **SHADOW)
+    assert job.sit_outs and not job.answers and job.state.replicas.holders == {0, 1, 2, 3, 4}
+
+
+def test_it_is_waited_for_once_a_seat_is_vacant():
+    faults = fault("straggler", "spare0", at_s=13.0), fault("host_crash", "h1", at_s=23.0)
+    job = play(*faults, duration_s=70, **SHADOW)
+    assert job.outcome.step_batches[-3:] == [4] * 3 and lengths_s(job.outcome)[-1] > 7
+
+
+def test_a_slow_replica_that_has_a_seat_is_waited_for():
+    assert not play(fault("straggler", "h1", at_s=13.0), duration_s=40, **SHADOW).sit_outs
+
+
+@pytest.mark.parametrize(
+    "tables",
+    [
+        {"timing": {"uneven": 0.5, "pass_s": 10.0}},
+        {"pause": [{"kind": "loader", "every_steps": 2, "for_s": 8.0, "spread": 0.7}]},
+    ],
+    ids=["uneven batches", "a pause that each takes its own time over"],
+)
+def test_a_sound_shadow_does_not_sit_out_for(tables):
+    job = JOB | {"dp": 2, "pp": 1, "standby": 1}
+    assert not play(job=job, duration_s=300, **tables).sit_outs
+
+
+@pytest.mark.parametrize(
+    ("job", "host", "most_s"),
+    [({}, "h1", 31), ({"microbatches": 1}, "spare0", 13)],
+    ids=["a seated replica", "the shadow of a global batch"],
+)
+def test_with_a_standby_a_hang_in_one_long_pass_sits_out_sooner(job, host, most_s):
+    job, timing = JOB | job | {"pp": 1, "standby": 1}, {"pass_s": 10.0}
+    played = play(fault("gpu_hang", host, at_s=49.0), job=job, timing=timing, duration_s=90)
+    assert len(played.sit_outs) == 1 and played.longest_step_s() <= most_s
 
 
 # Planted bugs.

@@ -67,7 +67,7 @@ def _slow(seen: Slowness) -> tuple[str, tuple[Link, ...]] | None:
     own = f"it computed for {fmean(each.own_s for each in window):.3g} s, on average, "
     own += f"in each of its latest {found.samples} {unit}"
     twins = f"its twins needed {fmean(each.twins_s for each in window):.3g} s"
-    if seen.of_passes:
+    if seen.of_passes or seen.sits_out:
         cost = "its replica cannot keep up, and sits out"
     elif seen.delay_s:
         cost = f"it adds {seen.delay_s:.3g} s to each of the job's steps"

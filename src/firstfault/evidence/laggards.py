@@ -39,6 +39,7 @@ class Slowness(Struct, frozen=True, tag="slowness"):
     # It is so slow that it sits out, and ends no step. The times are of successive passes, and
     # its twins' is the longest that they take over one.
     of_passes: bool = False
+    sits_out: bool = False  # it is a shadow that nobody waits for, and the times are of its trials
 
 
 class Upsets(Struct, frozen=True, tag="upsets"):

@@ -60,3 +60,5 @@ class Progress(Struct, frozen=True, array_like=True, gc=False):
     # Twins are known to have this much more to compute before its wait can end, in steps' passes.
     awaited_load: float = 0.0
     sums_through_host: bool = False  # though its gradients are on a GPU. One twin says so for all
+    shadows: bool = False  # it has no seat, and is not known to have more to do in this step
+    attempt_s: float = 0.0  # as `step_computed_s`, for the latest passes that it has ended

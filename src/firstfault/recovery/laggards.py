@@ -14,6 +14,8 @@ If the host that takes over a slow one's place keeps up, that confirms the verdi
 from the start, the work is the cause. Then the first is released, and from then on a host in that
 place is held against the pace that the work set.
 
+A shadow that sits out for being slow ends no step, so each of its trials counts as one.
+
 Each coordinator times the hosts itself, and may have missed steps. So it overturns what the ledger
 says of a host only with steps that came after that record, and names only a host that it hears.
 """
@@ -24,6 +26,8 @@ from collections.abc import Iterator
 from itertools import chain
 from math import inf
 from statistics import median
+
+from msgspec.structs import replace
 
 from firstfault import records
 from firstfault.attribution import bundle as bundles
@@ -42,6 +46,7 @@ from firstfault.records import Entry, Plan, Record
 from firstfault.recovery.planner import Planner
 from firstfault.recovery.sit_out.company import Company
 from firstfault.recovery.sit_out.core import UNFORMED
+from firstfault.recovery.sit_out.shadows import has_lagged
 from firstfault.recovery.state import JobState
 from firstfault.recovery.supplies import Supplies
 from firstfault.wire.messages import Duty
@@ -87,12 +92,14 @@ class Laggards:
         self._next: tuple[int, float] | None = None  # a later step, and when it was first seen
         self._blocks: deque[tuple[range, int]] = deque()  # yet to be timed, each with its step
         self._timed_from: dict[int, int] = {}  # a step, by replica
+        self._trials: dict[int, list[Timed]] = {}  # by replica, for the next round
+        self._on_trial: set[int] = set()  # replicas whose latest times are of one
         self._last_sit_out: tuple[records.SitOut | None, int] = None, 0  # with its stamp
         self.upsets: dict[str, deque[_Upset]] = {}
 
     @property
     def slow(self) -> tuple[SlowHost, ...]:
-        found = ((seen, slowdown(seen)) for seen in self._speeds.slow.values())
+        found = ((x, slowdown(x)) for x in map(self._as_it_stands, self._speeds.slow.values()))
         hosts = (SlowHost(seen.host, *each, seen.delay_s) for seen, each in found if each)
         return tuple(sorted(hosts, key=lambda host: (-host.delay_s, -host.ratio)))
 
@@ -120,6 +127,9 @@ class Laggards:
             upsets = self.upsets.setdefault(record.upset, deque(maxlen=MAX_UPSETS + 1))
             if not upsets or _is_another(record, upsets[-1]):
                 upsets.append(_Upset(state.slot - 1, record, entry.wall_ns))
+        elif isinstance(record, records.Admit):
+            lagged = (replica for replica in record.replicas if has_lagged(state, replica))
+            self._trials |= {replica: list(self._tried(replica)) for replica in lagged}
         elif isinstance(record, records.Healed):
             joined = (replica for replica in record.replicas if state.replicas.since(replica))
             self._timed_from.update(dict.fromkeys(joined, self._roster.step + STEPS_UNTIMED + 1))
@@ -132,10 +142,11 @@ class Laggards:
             self.upsets = {h: each for h, each in self.upsets.items() if h not in record.hosts}
         elif isinstance(record, records.Begin):
             self._speeds, self._round, self._timed_from = Speeds(), (0, -inf), {}
-            self._blocks.clear()
+            self._blocks, self._trials, self._on_trial = deque(), {}, set()
             self._links, self.upsets = LossyLinks(), {}
         elif plan := records.plan_of(record):
             self._speeds.keep_only(state.places, plan.replicas)
+            self._trials = {r: each for r, each in self._trials.items() if r not in plan.replicas}
             if plan.scope == "full":
                 self._speeds.forget_samples()
                 self._round, self._next, self._timed_from = (0, -inf), None, {}
@@ -194,7 +205,7 @@ class Laggards:
             return shared
         slow = self._speeds.slow if len(self._speeds.slow) <= MAX_NAMED else {}
         found: dict[str, Laggard] = {
-            **{host: seen for host, seen in slow.items() if self._counts(seen, now)},
+            **{host: self._as_it_stands(x) for host, x in slow.items() if self._counts(x, now)},
             **{seen.host: seen for seen in self._flaky(now)},
             **{seen.host: seen for seen in self._lossy(now.mono_s)},
             **{seen.host: seen for seen in self._crawling() if self._counts(seen, now)},
@@ -297,7 +308,7 @@ class Laggards:
             seen, Upsets | Losses
         ):  # as many more are to be expected, and each one a risk
             return inf
-        if seen.of_passes:  # it will train no more
+        if seen.of_passes or seen.sits_out:  # it will train no more
             return inf
         state = self._state
         members = len(state.replicas_on([seen.host]).union(state.view.members(state.job)))
@@ -306,12 +317,27 @@ class Laggards:
     def _times(self, replicas: range, step: int) -> Iterator[Timed]:
         state, topology = self._state, self._state.topology
         out = state.replicas.unproven
-        for replica in (replica for replica in replicas if replica not in out):
+        tried = {replica for replica in self._trials if replica in replicas}
+        self._on_trial |= tried
+        for replica in tried:
+            yield from self._trials.pop(replica)
+        for replica in (r for r in replicas if r not in out and r not in tried):
             first = max(step, self._timed_from.get(replica, 0))
             for place in topology.places_of(replica):
                 host, duty = self._duty(replica, place)
                 if duty and duty.computed_s > 0 and duty.step >= first:
+                    self._on_trial.discard(replica)
                     yield Timed(host, replica, topology.shard(duty.first_rank), duty.computed_s)
+
+    def _tried(self, replica: int) -> Iterator[Timed]:
+        topology = self._state.topology
+        for host, duty in (self._duty(replica, place) for place in topology.places_of(replica)):
+            if duty and duty.phase == "ready" and duty.attempt_s > 0:
+                yield Timed(host, replica, topology.shard(duty.first_rank), duty.attempt_s)
+
+    def _as_it_stands(self, seen: Slowness) -> Slowness:
+        is_out = not self._on_trial.isdisjoint(self._state.replicas_on([seen.host]))
+        return replace(seen, delay_s=0.0, sits_out=True) if is_out else seen
 
     def _crawling(self) -> Iterator[Slowness]:
         state, topology = self._state, self._state.topology

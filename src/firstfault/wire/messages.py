@@ -87,6 +87,8 @@ class Duty(Struct, frozen=True, array_like=True, gc=False):
     restart: str = ""  # why one of them asks that its replica start again, with nobody blamed
     whole_view: int = -1  # the latest in which one of them decided a step that every member took
     pauses: bool = False  # all are in the script's own code between steps, and wait on nothing
+    shadows: bool = False  # each has no seat, and runs a step's passes for the first time
+    attempt_s: float = 0.0  # as `computed_s`, for their latest passes, even if they sit out
 
 
 class Overheard(Struct, frozen=True, array_like=True, gc=False):

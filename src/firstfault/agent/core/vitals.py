@@ -104,6 +104,8 @@ class Vitals:
             lulls=tuple(each for each in lulls if abs(each.step - duty.step) <= 1),
             usual_s=usual_s,
             computed_s=max([process.progress.step_computed_s for process in processes]),
+            shadows=all(process.progress.shadows for process in processes),
+            attempt_s=max([process.progress.attempt_s for process in processes]),
             long_passes_s=self._long_passes_s(processes),
         )
 
@@ -146,7 +148,9 @@ class Vitals:
         if doing != "across":
             stopped_s = limits.suspended_s if at.suspended else limits.stopped_s(needed_s or 0.0)
             # A wait may be on a host that has gone silent, so being late in one is news too.
-            limits_s = (late_s, stopped_s) if doing == "inside" else (stopped_s,)
+            limits_s: tuple[float, ...] = (late_s, stopped_s) if doing == "inside" else (stopped_s,)
+            if self._job.standby and needed_s and not at.suspended:
+                limits_s = tuple(sorted({*limits_s, limits.stopped_s(needed_s, needed_s)}))
             before, rank.crossed = rank.crossed, bisect_right(limits_s, for_s)
             self.has_news |= rank.crossed > before
             if rank.crossed < len(limits_s):

@@ -11,6 +11,7 @@ from collections.abc import Collection
 from firstfault import records
 from firstfault.observe.roster import Roster
 from firstfault.recovery.replicas import State
+from firstfault.recovery.sit_out.shadows import has_lagged
 from firstfault.recovery.state import JobState
 from firstfault.wire.messages import Duty
 
@@ -34,6 +35,7 @@ class Comebacks:
             replica
             for (replica, _), since_s in self._out_since_s.items()
             if self._tried_at.get(replica) != step
+            and not has_lagged(state, replica)
             and self._may_come_back(replica, now_s - since_s, suspected, now_s)
         }
         whole = state.topology.whole_within(back)

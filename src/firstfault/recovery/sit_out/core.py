@@ -12,6 +12,7 @@ A replica *sits out* as soon as one of these holds, whether or not anyone waits 
 | Covered | It is mute, a standby is ready, and all else is heard. Probes then get no more time |
 | Unformed | It has just been admitted, and its twins have long waited to form a group with it |
 | Unstarted | A host of its has no agent to start its ranks, and all the others have long waited |
+| Lagging | It is a shadow that all wait for, or whose last passes were slow (`shadows`) |
 | Stopped | A rank has been still for well over what it needed, and most twins got past that point |
 
 What a rank *needed* is the longest of what its own latest steps took and what its twins have just
@@ -37,6 +38,7 @@ from firstfault.recovery.replicas import State
 from firstfault.recovery.sit_out.company import Company
 from firstfault.recovery.sit_out.heard import Heard, Part, Trouble, Troubles
 from firstfault.recovery.sit_out.limits import Limits, widened_s
+from firstfault.recovery.sit_out.shadows import A_SHADOW, LAGS, Shadows
 from firstfault.recovery.sit_out.twins import Twins
 from firstfault.recovery.state import JobState
 from firstfault.wire.messages import Duty, Heartbeat, Late
@@ -56,13 +58,17 @@ class Cause(NamedTuple):
     why: str
 
 
+def _late(part: Part, why: str) -> Cause:
+    return Cause(part.host, why + A_SHADOW * part.duty.shadows)
+
+
 class SitOuts:
     def __init__(self, state: JobState, roster: Roster) -> None:
         self._state, self._roster = state, roster
         self._reach = Reach(state, roster)
         self.reach, self.apart = self._reach, self._reach.apart
         self._heard = Heard(state, roster, self._reach)
-        self.company = Company(state, roster)
+        self.company, self._shadows = Company(state, roster), Shadows(state, roster, self._heard)
         self._limits, self._twins = Limits(roster.timing), Twins(state, self._heard)  # of a look
         self._has_news = False
         self._looked_at_s = self._most_suspended_at_s = -inf
@@ -76,6 +82,8 @@ class SitOuts:
             return inf
         rest_s = min(max(LOOK_EVERY_S, REST_S_PER_HOST * len(self._heard)), MAX_REST_S)
         due_s = -inf if self._has_news else self._reach.wake_at
+        if self._shadows.on_trial:  # calm heartbeats show when it has begun
+            due_s = min(due_s, self._looked_at_s + self._roster.timing.heartbeat_s / 2)
         return max(due_s, self._looked_at_s + rest_s)
 
     def hear(self, host: str, beat: Heartbeat, now_s: float) -> bool:
@@ -97,6 +105,7 @@ class SitOuts:
         """The state has changed, so whatever was concluded from the last one is void."""
         self._reach.expect(self._state.places, now_s)
         self._heard.on_record(now_s)
+        self._shadows.on_record()
         self._causes, self._has_news = {}, True
         state, view = self._state, self._state.view
         unproven = state.replicas.unproven & view.returned.keys()
@@ -171,7 +180,9 @@ class SitOuts:
         causes = self._unstarted(troubles) | causes
         is_explained = bool(causes or cut_off or reach.in_doubt)
         behind = self._left_behind({} if is_explained else own)
-        return causes | behind | self._unformed({} if is_explained else troubles)
+        causes |= behind | self._unformed({} if is_explained else troubles)
+        lagging = {} if causes else self._shadows.lagging(self._limits, self._looked_at_s)
+        return causes or {replica: Cause(h, LAGS + A_SHADOW) for replica, h in lagging.items()}
 
     def _likeliest(
         self, cut_off: dict[int, Cause], troubles: Mapping[int, Trouble]
@@ -215,7 +226,7 @@ class SitOuts:
             return Cause(trouble.down[0].host, ENDED)
         for part, late in trouble.late("idle", self._twins.may_be_behind):
             if self._twins.is_behind(part, late) and self._has_stopped(part, late):
-                return Cause(part.host, f"rank {late.rank} has not moved for {late.for_s:.1f} s")
+                return _late(part, f"rank {late.rank} has not moved for {late.for_s:.1f} s")
         is_cut_off = cut_off and not self._reach.may_sleep_as_others_did(cut_off.host)
         if is_cut_off and any(self._is_held_up(*each) for each in trouble.late("inside")):
             return cut_off
@@ -251,7 +262,7 @@ class SitOuts:
         for part, late in stopped.values():
             if self._twins.is_behind(part, late):
                 where = f"a {channels.label(late.channel)} operation for {late.for_s:.1f} s"
-                return Cause(part.host, f"rank {late.rank} has been stuck in {where}")
+                return _late(part, f"rank {late.rank} has been stuck in {where}")
         return None
 
     def _may_move(self, replica: int, place: int, waited_s: float) -> bool:
@@ -352,8 +363,9 @@ class SitOuts:
 
     def _has_stopped(self, part: Part, late: Late) -> bool:
         limits, still_s = self._limits, self._heard.still_s(part, late)
-        if still_s < limits.stopped_s(late.needed_s or 0.0):  # its twins can only raise that
-            return False
+        own_s = late.needed_s or 0.0
+        if still_s < limits.stopped_s(own_s, own_s if self._state.job.standby else 0.0):
+            return False  # its twins can only raise that
         needed_s = max(self._twins.needed_s(part, late), self._twins.unmatched_s(part, late))
         if late.needed_s is None:
             if still_s < limits.warm_up_s:
@@ -362,7 +374,16 @@ class SitOuts:
             if self._state.replicas[part.duty.replica].state is State.LOADING:
                 needed_s = max(widened_s(needed_s, steps=1), limits.warm_up_s)  # the job's first
         doublings = min(self._state.replicas[part.duty.replica].vain_joins, MAX_DOUBLINGS)
-        return still_s >= limits.stopped_s(needed_s) * (1 << doublings)
+        covered_s = own_s if self._is_covered(part) else 0.0
+        return still_s >= limits.stopped_s(needed_s, covered_s) * (1 << doublings)
+
+    def _is_covered(self, part: Part) -> bool:
+        """Whether dropping it in vain would cost no more than one batch, which is dealt again."""
+        state = self._state
+        if not state.job.standby or (beat := self._roster.beats.standing.get(part.host)) is None:
+            return False
+        rest = state.replicas.holders - state.topology.closure([part.duty.replica])
+        return len(rest) >= state.job.seats and (part.duty.shadows or not beat.keeps_batch)
 
     def _is_held_up(self, part: Part, late: Late) -> bool:
         limit_s = self._limits.late_s(self._twins.needed_s(part, late))

@@ -7,6 +7,8 @@ journal/late-is-not-stopped.md and journal/standing-by.md.
 from firstfault.job.spec import STOPPED_FACTOR, Timing
 
 LATE_FACTOR = 1.5  # an agent samples its ranks, so it can overstate a short stillness so much
+# In place of STOPPED_FACTOR, where a standby makes a mistake cheap. At 2, uneven jobs made some.
+COVERED_FACTOR = 3.0
 MAX_FLOOR_S = 1.8  # a garbage collection or a busy disk can hold any process up for a second
 FEW_STEPS_FACTORS = {1: 2.0, 2: 1.5}
 
@@ -30,6 +32,10 @@ class Limits:
         """Past this, a rank is late. That is enough to show that a silent host holds it up."""
         return max(self._floor_s / 2, LATE_FACTOR * needed_s)
 
-    def stopped_s(self, needed_s: float) -> float:
-        """Past this, it has stopped, though nothing else is known against its host."""
-        return max(self._floor_s, STOPPED_FACTOR * needed_s)
+    def stopped_s(self, needed_s: float, covered_s: float = 0.0) -> float:
+        """Past this, it has stopped, though nothing else is known against its host.
+
+        If a standby is ready, `covered_s` is the part of its need that its own history shows.
+        """
+        sooner_s = (STOPPED_FACTOR - COVERED_FACTOR) * covered_s
+        return max(self._floor_s, STOPPED_FACTOR * needed_s - sooner_s)

@@ -2,7 +2,8 @@
 
 A replica has *stopped* when one of its hosts is dead, unreachable, hung or frozen, or when it
 pauses alone. So has a replica that a rigid group ties to it. A slow host, a dead agent, a cut of
-the management network and a pause that all replicas share stop nothing.
+the management network and a pause that all replicas share stop nothing. But nobody need wait for a
+slow shadow.
 """
 
 import math
@@ -11,6 +12,7 @@ from dataclasses import dataclass
 from itertools import islice
 
 from firstfault import records
+from firstfault.rank import seats
 from firstfault.sim import faults
 from firstfault.sim.checker.laggards import laggards
 from firstfault.sim.checker.numbers import miscalculating
@@ -180,6 +182,11 @@ def _stops(run: Run, made: Decision) -> Iterator[_Stop]:
                     until_s = max(until_s, made.at_s)
                 replicas = served(run, made.before, hit.targets)
                 yield _Stop(replicas, hit.at_s, until_s, isinstance(hit.fault, faults.HostCrash))
+            elif isinstance(hit.fault, faults.Straggler) and isinstance(
+                made.record, records.SitOut
+            ):
+                slow = served(run, made.before, hit.targets) & _shadows(run, made)
+                yield _Stop(slow, hit.at_s, hit.until_s)
         elif isinstance(hit.fault, faults.CommonCause) and hit.fault.mode == "raise":
             # Every rank that reaches its step raises, until the job is restarted in full.
             full_s = (each.at_s for each, plan in run.plans if plan.scope == "full")
@@ -207,6 +214,19 @@ def _stops(run: Run, made: Decision) -> Iterator[_Stop]:
     # A replica that has recovered from the one that ends last has recovered from the others.
     for replica, (at_s, until_s) in run.starved(made.at_s).items():
         yield _Stop({replica}, at_s, until_s)
+
+
+def _shadows(run: Run, made: Decision) -> set[int]:
+    """The replicas that had no seat then, while every seat was taken."""
+    if not seats.matter(run.job, run.global_batches):
+        return set()
+    seated = seats.first(run.job)
+    for step in run.steps:
+        if step.lineage == made.before.lineage and step.at_s < made.at_s:
+            leaving = view.leaving if (view := run.views.get(step.view)) else ()
+            seated = seats.after(run.job, seated, step.members, leaving=leaving)
+    is_whole = len(seated) == run.job.seats and all(map(made.before.trains, seated))
+    return set(range(run.job.dp)).difference(seated) if is_whole else set()
 
 
 def _stalled_since_s(run: Run, stall: Injected) -> float:

@@ -139,7 +139,7 @@ class Rank:
             stepped_at_s=process.stepped_at, computed_s=process.computed_s,
             step_computed_s=process.step_computed_s, keeps_batch=bool(process.batches.total),
             comparisons=process.checks.losses.latest if process.checks else (),
-            awaited_load=process.batches.hand.awaited_load,
+            awaited_load=process.batches.hand.awaited_load, attempt_s=process.attempt_s,
         )  # fmt: skip
         progress = self._driver.progress(own)
         if process.checks and process.checks.is_on_trial:

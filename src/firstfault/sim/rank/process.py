@@ -73,7 +73,7 @@ class Process:
         self.start_allowance_s = 2 * job.timing.resync_s + START_ALLOWANCE_S
         self.allowed_s = 0.0
         self.noticed = self.between_steps = self.awaits_data = False
-        self.computed_s = self.step_computed_s = 0.0
+        self.computed_s = self.step_computed_s = self.attempt_s = 0.0
         self.changes = 0
 
     @property

@@ -264,7 +264,7 @@ class Trainer:
         process, batches, gradient = self._process, self._process.batches, 0
         load = 1.0 if process.is_warming_up else batches.load_of(share)
         rounds = max(1, round(load)) if share else 0
-        schedule, times_s = self._workload.step(step, self._worker, process.host)
+        schedule, times_s = self._workload.step(step, self._worker, process.host, batches.principal)
         operations = self._plan(schedule)
         if load != 1:
             times_s = [time_s * load / rounds for time_s in times_s]
@@ -280,6 +280,7 @@ class Trainer:
             self._load += load / rounds
             if process.job.elastic and not operations.passes[-1]:
                 yield from self._device.run(0)
+        process.attempt_s = (process.computed_s - self._computed_before_s) / (self._load or 1)
         return weighted(gradient, step, share) if batches.total else gradient
 
     def _plan(self, schedule: Schedule) -> StepOperations:
@@ -370,7 +371,7 @@ class Trainer:
         process.step, process.weights = step, mix(process.weights, process.total)
         self._updated_at = step
         process.stepped_at, took_s = process.now.mono_s, process.now.mono_s - self._began_s
-        process.step_computed_s = (process.computed_s - self._computed_before_s) / (self._load or 1)
+        process.step_computed_s = process.attempt_s
         process.effects.append(
             Applied(
                 sender.rank, sender.generation, lineage, step, view, members, process.weights,

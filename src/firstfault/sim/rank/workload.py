@@ -52,13 +52,17 @@ class Workload:
         """How many a step has."""
         return len(self.step(0, Worker(0, 0), self._scenario.hosts[0])[0])
 
-    def step(self, step: int, worker: Worker, host: str) -> tuple[Schedule, Sequence[float]]:
+    def step(
+        self, step: int, worker: Worker, host: str, principal: int = -1
+    ) -> tuple[Schedule, Sequence[float]]:
         """The passes of the step after `step` applied ones, and how long each takes."""
         recording = self._recording
         schedule, times_s = self._replay(recording, step, worker, host) if recording else self._even
         if spread := self._timing.uneven:
-            # A long sequence is long in every stage, so a replica's stages draw alike.
-            draw = random.Random(f"{self._scenario.seed}/uneven/{worker.replica}/{step}")
+            # A long sequence is long in every stage, so a replica's stages draw alike. So does a
+            # replica that repeats its batch.
+            of = principal if principal >= 0 and self._scenario.job.standby else worker.replica
+            draw = random.Random(f"{self._scenario.seed}/uneven/{of}/{step}")
             factors = (min(draw.lognormvariate(0, spread), MAX_UNEVEN_FACTOR) for _ in times_s)
             return schedule, [each * factor for each, factor in zip(times_s, factors, strict=True)]
         return schedule, times_s
