@@ -6,6 +6,7 @@ One decider is fed the frames that four fronts would send for `light_hosts`, on 
 and each record that it proposes is chosen at once. Only its own work and the decoding are timed, so
 a time to a decision here leaves out all queueing. A dead GPU is timed once, and after N
 swaps. In the stall every rank waits for storage, and every host counts a storm's lines.
+An operator asks for the status as often as the API will pass that on.
 """
 
 import argparse
@@ -21,6 +22,7 @@ import msgspec
 from benchmarks.light_hosts import RESYNC_S, STAGES, STEP_S, Crowd, Trouble, job_of
 from firstfault import records
 from firstfault.coordinator.agenda import is_routine
+from firstfault.coordinator.api.service import LIVE_FOR_S
 from firstfault.coordinator.backlog import Backlog
 from firstfault.coordinator.calls import FromHosts
 from firstfault.coordinator.decider.core import Decider
@@ -47,6 +49,7 @@ class Site:
         self.decider.active = True
         self.state = self.decider.state
         self.worked_s, self.longest_s = Counter[str](), 0.0
+        self.asked_at_s = self.now_s
         self.chosen_at_s: dict[type, float] = {}
 
     @property
@@ -91,6 +94,9 @@ class Site:
                 self.take(msgspec.msgpack.encode(front.take(RUN_MESSAGES)))
         self.decider.has_read_to(self.now_s + IDLE_ROUND_S)
         self.decide()
+        if self.now_s - self.asked_at_s >= LIVE_FOR_S:
+            self.asked_at_s = self.now_s
+            self.timed("status", lambda: msgspec.msgpack.encode(self.decider.live(self.now)))
 
     def decide(self) -> None:
         decider = self.decider

@@ -9,7 +9,7 @@ All that is asked of a group is worked out once, so a job-wide stall costs one p
 
 from collections.abc import Iterable, Sequence
 from functools import cache, cached_property
-from itertools import islice
+from itertools import compress, islice
 from math import inf
 
 from firstfault.attribution.facts import TRAINING, Facts, waits_beyond_its_host
@@ -272,9 +272,13 @@ class Controls:
         return all(states) and 2 * sum(map(any, states)) <= max(2, len(states))
 
     def _find_training(self, shard: int) -> list[int]:
-        topology, view = self._facts.topology, self._facts.view
-        group = topology.data_group(topology.rank(0, shard))
-        return [rank for replica, rank in enumerate(group) if view.trains(replica)]
+        topology = self._facts.topology
+        return list(compress(topology.data_group(topology.rank(0, shard)), self._trains))
+
+    @cached_property
+    def _trains(self) -> list[bool]:
+        """By replica."""
+        return list(map(self._facts.view.trains, range(self._facts.job.dp)))
 
     def _find_furthest(self, shard: int) -> Position | None:
         alive = (p for p in self._seen(self._training(shard)) if self._has_survived(p))

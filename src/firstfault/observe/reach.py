@@ -60,6 +60,7 @@ class Reach:
     def __init__(self, state: Recorded, roster: Roster) -> None:
         self._state, self._roster = state, roster
         self._heard_at_s = Stamps(roster.numbering)
+        self._expected: Iterable[str] = ()
         self._unheard: dict[str, int] = {}  # host -> the job's step when it last gave any sign
         # When each of those last gave any sign, unless its kernel has been seen to be away too.
         self._asleep_since_s: dict[str, float] = {}
@@ -96,8 +97,9 @@ class Reach:
         return not (self._unheard or self._unplugged or self._probes or self.cut_off or self._stuck)
 
     def expect(self, hosts: Iterable[str], now_s: float) -> None:
-        """Starts the clock of hosts that have never been heard."""
-        for host in filterfalse(self._heard_at_s.__contains__, hosts):
+        """Starts the clock of hosts that have never been heard. The same table only shrinks."""
+        is_new, self._expected = hosts is not self._expected, hosts
+        for host in self._heard_at_s.lacking(list(hosts)) if is_new else ():
             if host not in self._unheard:
                 self._heard_at_s[host] = now_s
 

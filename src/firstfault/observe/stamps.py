@@ -95,6 +95,9 @@ class Stamps(MutableMapping[str, float]):
         late: list[int] = ((at_s < from_s) | (at_s == inf)).nonzero()[0].tolist()
         return late
 
+    def lacking(self, hosts: list[str]) -> list[str]:
+        return [hosts[at] for at in self.not_since(self._numbering.rows(hosts), -inf)]
+
     def renew(self, rows: Rows, at_s: float) -> None:
         """Each of them has a stamp."""
         self._at_s[rows], self._first = at_s, None

@@ -14,6 +14,7 @@ from math import inf
 from firstfault.effects import Send
 from firstfault.job import hostlist
 from firstfault.observe.roster import Roster
+from firstfault.recovery.by_slot import pool_of
 from firstfault.recovery.state import JobState
 from firstfault.recovery.witnesses import witnesses
 from firstfault.wire.messages import Ask
@@ -38,7 +39,7 @@ class StrandedSpares:
     def look(self, doubted: Collection[str], now_s: float) -> list[Send]:
         """A host that is `doubted` is no witness."""
         state, roster = self._state, self._roster
-        spares = [host for host in state.pool() if host in roster.beats] if state.running else []
+        spares = [host for host in pool_of(state) if host in roster.beats] if state.running else []
         if not spares:
             self._roster.stranded, self._known_by_s = set(), {} if state.running else None
             return []

@@ -8,6 +8,7 @@ from firstfault.job.spec import Job
 from firstfault.observe.roster import ENDED, Roster
 from firstfault.observe.supply import Supply
 from firstfault.pool.paths import DeadPaths
+from firstfault.recovery.by_slot import by_slot, pool_of
 from firstfault.recovery.replicas import State
 from firstfault.recovery.state import JobState
 from firstfault.recovery.stranded import StrandedSpares
@@ -56,6 +57,11 @@ def being_checked(state: JobState, roster: Roster, now_s: float) -> list[str]:
     ]
 
 
+@by_slot
+def _listed(state: JobState) -> frozenset[str]:
+    return frozenset(state.job.hosts)
+
+
 class Supplies:
     def __init__(self, state: JobState, roster: Roster) -> None:
         self._state, self._roster = state, roster
@@ -75,7 +81,7 @@ class Supplies:
     def idle(self, now: Now) -> list[str]:
         """The spares that are ready, in no order of preference."""
         state, roster = self._state, self._roster
-        pool = (host for host in state.pool() if host not in self._stranded)
+        pool = (host for host in pool_of(state) if host not in self._stranded)
         return [host for host in pool if roster.is_ready_spare(host, state, state.job, now.mono_s)]
 
     def apart(self, hosts: list[str], holders: Collection[str] = ()) -> list[str]:
@@ -85,7 +91,7 @@ class Supplies:
     def at(self, now: Now) -> Supply:
         state, roster, now_s, ready = self._state, self._roster, now.mono_s, self.idle(now)
         unheard = roster.missed_by_all(state, now_s)
-        used = set(state.job.hosts)
+        used = _listed(state)
         returned, struck = state.standings.returned_at_ns, state.standings.strikes
         tested = state.hosts.diagnoses.is_testing
         ready.sort(key=lambda h: (h in unheard, h in returned, h in struck, tested(h), h in used))

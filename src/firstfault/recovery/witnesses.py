@@ -3,6 +3,7 @@
 from itertools import filterfalse
 
 from firstfault.observe.roster import Roster
+from firstfault.recovery.by_slot import by_slot
 from firstfault.recovery.placement import places_of
 from firstfault.recovery.state import JobState
 
@@ -13,12 +14,18 @@ def witnesses(state: JobState, roster: Roster, now_s: float) -> tuple[list[str],
     Hosts that are cut off together still answer each other, and an idle one may be cut off too. So
     others count only while there is no such host, and then even those that wait to return do.
     """
-    unfit, view = roster.out_of_touch(state.known, now_s), state.view
-    holders = dict(state.places) if state.running else {}
+    unfit = roster.out_of_touch(state.known, now_s)
+    holders = list(filterfalse(unfit.__contains__, _training_hosts(state)))
+    return holders or sorted(filterfalse(unfit.__contains__, state.known)), bool(holders)
+
+
+@by_slot
+def _training_hosts(state: JobState) -> list[str]:
+    view, holders = state.view, dict(state.places) if state.running else {}
     for place in places_of(state.topology, {*view.healing, *view.parked}):
         if not any(map(view.trains, state.topology.replicas_at(place))):
             holders.pop(view.holder(state.job, place), None)
-    for hosts in (unfit, state.aside, *(each.verdict.hosts for each in state.held())):
+    for hosts in (state.aside, *(each.verdict.hosts for each in state.held())):
         for host in hosts:
             holders.pop(host, None)
-    return sorted(holders or filterfalse(unfit.__contains__, state.known)), bool(holders)
+    return sorted(holders)
