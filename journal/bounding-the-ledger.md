@@ -47,5 +47,5 @@ copies thinned values, a power loss and a full disk at each write, and real coor
 
 ## What is left
 
-The records grow by under 0.1 GB a year, so the default of 10 GiB holds for a century, with nine months of bundles at first. That is a
+The records grow by under 0.1 GB a year, so the default of 10 GiB holds for a century, with eight or nine months of bundles at first. That is a
 limit in practice and not in theory. The API's memory, and a replay on new code, still grow with the incidents.

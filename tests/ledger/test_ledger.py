@@ -262,5 +262,5 @@ def test_a_quiet_member_sends_two_pings_a_second_to_each_peer():
 
 
 def test_a_log_from_a_later_release_is_refused_by_name():
-    with pytest.raises(ValueError, match="format 5"):
-        memory.MemberMemory(["c0"], [b"\x05later"])
+    with pytest.raises(ValueError, match="format 6"):
+        memory.MemberMemory(["c0"], [b"\x06later"])

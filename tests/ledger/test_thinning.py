@@ -19,7 +19,7 @@ from firstfault.coordinator.api.errors import Rejected
 from firstfault.coordinator.ledger_files import LEDGER_FILE, LEDGER_KIND, Volumes
 from firstfault.coordinator.machine import Machine
 from firstfault.coordinator.superseded import find_orphans
-from firstfault.coordinator.thinning import Thinner
+from firstfault.coordinator.thinning import NOTICE_FILE, NOTICE_KIND, Thinner
 from firstfault.ledger import digests
 from firstfault.ledger.chosen import ChosenValues, Trimming
 from firstfault.ledger.memory import Learned, MemberMemory, Voted, encode
@@ -27,7 +27,7 @@ from firstfault.ledger.messages import Ballot, Vote
 from firstfault.report import goodput
 from firstfault.sim.bench.cluster import LocalCluster
 from firstfault.store.disk import Disk
-from firstfault.store.logfile import LogFile, read_records
+from firstfault.store.logfile import LogFile, read_records, write_records
 from tests.ledger import cluster as toy
 from tests.ledger import model
 from tests.ledger.chaos import Chaos
@@ -91,8 +91,11 @@ def written(data, values, **limits):
 
 
 def thinner(data, limit_bytes=1, now_ns=10**6 * DAY_NS, disk=None):
-    machine = Machine(disk or Disk(), wall_ns=lambda: now_ns)
-    return Thinner(data, RetentionTable(ledger_gib=limit_bytes / 2**30), machine)
+    """It gave notice a day ago."""
+    retention = RetentionTable(ledger_gib=limit_bytes / 2**30)
+    (data / "ledger").mkdir(exist_ok=True)
+    write_records(data / "ledger" / NOTICE_FILE, NOTICE_KIND, [b"%d" % (now_ns - DAY_NS)])
+    return Thinner(data, retention, Machine(disk or Disk(), wall_ns=lambda: now_ns))
 
 
 def kept(data, end):
@@ -115,6 +118,21 @@ def test_no_bundle_goes_within_the_limit_or_the_last_day_or_from_a_volume_in_rep
     for limit_bytes, up_to, gone in ((1 << 30, 6, 0), (1, 2, 2), (1, 6, 4)):
         thinner(tmp_path, limit_bytes, now_ns=5 * DAY_NS // 2).thin(up_to)
         assert kept(tmp_path, end) == [False] * gone + [True] * (6 - gone)
+
+
+def test_a_ledger_that_is_found_over_the_limit_first_gets_a_days_notice(tmp_path):
+    end = written(tmp_path, follow_ups(range(2)), volume_values=1)
+    for hours, limit_gib, is_kept in (
+        (0, 1, True),
+        (50, 1e-9, True),
+        (73, 1e-9, True),
+        (74, 1e-9, False),
+    ):
+        now_ns = 100 * DAY_NS + hours * DAY_NS // 24
+        machine = Machine(wall_ns=lambda now_ns=now_ns: now_ns)
+        (started := Thinner(tmp_path, RetentionTable(ledger_gib=limit_gib), machine)).thin(2)
+        assert kept(tmp_path, end) == [is_kept] * 2
+        assert ("raise `retention.ledger_gib`" in started.notice) == (limit_gib < 1)
 
 
 class PowerLoss(BaseException):
@@ -152,7 +170,7 @@ def test_a_failure_at_any_write_leaves_every_record_and_the_next_try_finishes(tm
         assert Volumes(data).end() == end
         assert all(map(digests.are_one, Volumes(data).values(0, end.slot), values))
         thinner(data).thin(end.slot)
-        assert kept(data, end) == [False] * 4 and len(list((data / "ledger").iterdir())) == 2
+        assert kept(data, end) == [False] * 4 and len(list((data / "ledger").iterdir())) == 3
         if not disk.has_failed:
             break
     assert at >= 4
@@ -254,7 +272,8 @@ def size_bytes(data):
 def test_real_coordinators_keep_to_the_limit_and_an_empty_or_old_disk_catches_up(tmp_path):
     old, values = old_ledger()
     values, limit_bytes = [*values, *follow_ups(range(90))], 5 << 20
-    with LocalCluster(tmp_path, 3, 1, [], {"retention": {"ledger_gib": limit_bytes / 2**30}}) as c:
+    retention = {"ledger_gib": limit_bytes / 2**30, "keep_hours": 0.001}
+    with LocalCluster(tmp_path, 3, 1, [], {"retention": retention}) as c:
         site = Site(c)
         for name in site.clients:
             with closing(LogFile(site.data(name) / LEDGER_FILE, LEDGER_KIND)) as log:
@@ -266,6 +285,7 @@ def test_real_coordinators_keep_to_the_limit_and_an_empty_or_old_disk_catches_up
             until(lambda name=name: len(Volumes(site.data(name)).sizes()) > 5)
         for name in site.clients:
             until(lambda name=name: size_bytes(site.data(name)) <= limit_bytes)
+        assert any("ledger_gib" in note for note in site.clients["c0"].status().notes)
 
         def go_back(data, _):
             shutil.rmtree(data / "ledger")

@@ -65,6 +65,7 @@ class CoordinatorStatus(Struct, frozen=True):
     quorum: Quorum
     stores: tuple[StoreStatus, ...]  # the urgent lane first
     members: Members = Members(())
+    notes: tuple[str, ...] = ()  # of the API's own process
 
 
 class _Call(Struct, frozen=True, tag=True):

@@ -6,6 +6,8 @@ from collections.abc import Callable, Iterable
 from itertools import count
 from typing import Any
 
+from msgspec.structs import replace
+
 from firstfault.config.cluster import Config
 from firstfault.coordinator import calls
 from firstfault.coordinator.calls import CoordinatorStatus
@@ -32,6 +34,7 @@ class NoQuorum(Exception):
 
 class LocalClient:
     def __init__(self, config: Config, network: Network, on_close: Callable[[], None]) -> None:
+        self.notes: tuple[str, ...] = ()  # for `status`
         self._volumes = Volumes(config.coordinator(network.me.name).data)
         self._pipe = Pipe(calls.CallResult, self._on_answer, on_close)
         self._poster = Poster(config, network)
@@ -46,7 +49,7 @@ class LocalClient:
     async def status(self) -> CoordinatorStatus:
         status: CoordinatorStatus = await self._ask(calls.Look(), 0.0, CoordinatorStatus)
         self._poster.set_members(status.members)
-        return status
+        return replace(status, notes=self.notes)
 
     async def entries(self, since: int, wait_s: float = 0.0) -> list[bytes]:
         """Some of the ledger's values from this index on; none if none comes within `wait_s`."""

@@ -196,7 +196,7 @@ async def _api(
     local = LocalClient(config, network, partial(_finish, ending))
     await local.open(parent)
     thinner = Thinner(config.coordinator(name).data, config.retention, machine())
-    tasks.keep_running("thinning the ledger", partial(thinner.run, local.archived))
+    tasks.keep_running("thinning the ledger", partial(thinner.run, local))
     while True:
         try:
             await serve(config, name, local)

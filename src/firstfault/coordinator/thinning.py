@@ -2,12 +2,12 @@
 
 Bundles are nearly all of a ledger's bytes, and nothing is decided from them again. Every record
 stays, so the state is still a fold over all of them, and a peer still catches up by copying them.
-Each coordinator thins by itself, and needs no agreement. See journal/bounding-the-ledger.md.
+Each coordinator thins by itself, and needs no agreement. It first gives notice for `keep_hours`,
+even if an upgrade finds it over the limit. See journal/bounding-the-ledger.md.
 """
 
 import asyncio
 import os
-from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -16,12 +16,15 @@ from msgspec import Raw, msgpack
 
 from firstfault import records
 from firstfault.config.cluster import RetentionTable
-from firstfault.coordinator.ledger_files import LostVolume, Volumes
-from firstfault.coordinator.local import NoQuorum
+from firstfault.coordinator.ledger_files import VOLUMES_FOLDER, LostVolume, Volumes
+from firstfault.coordinator.local import LocalClient, NoQuorum
 from firstfault.coordinator.machine import Machine
 from firstfault.ledger import digests
+from firstfault.store.logfile import read_records, write_records
 
 LOOK_EVERY_S = 10.0
+NOTICE_FILE = NOTICE_KIND = "notice"  # when `status` first said that the limit is near
+NOTICE_SHARE = 0.5  # of the limit
 
 _log = structlog.get_logger()
 _fields = msgpack.Decoder(dict[str, Raw]).decode
@@ -46,27 +49,47 @@ def _may_lose_its_bundle(record: records.Record) -> bool:
 class Thinner:
     def __init__(self, data: Path, retention: RetentionTable, machine: Machine) -> None:
         # It may be paused, and wake once another directory has taken this one's name.
-        self._volumes = Volumes(Path(f"/proc/self/fd/{os.open(data, os.O_DIRECTORY)}"))
+        data = Path(f"/proc/self/fd/{os.open(data, os.O_DIRECTORY)}")
+        self._volumes, self._notice_path = Volumes(data), data / VOLUMES_FOLDER / NOTICE_FILE
+        self.notice = ""  # for `status`
         self._retention, self._machine = retention, machine
         self._done: set[int] = set()  # the first slots of volumes that have nothing more to give
 
-    async def run(self, archived: Callable[[], Awaitable[int]]) -> None:
-        """`archived` gives the slot before which the deciding process writes no volume again."""
+    async def run(self, local: LocalClient) -> None:
         while True:
             with suppress(NoQuorum):
-                await asyncio.to_thread(self.thin, await archived())
+                await asyncio.to_thread(self.thin, await local.archived())
+            local.notes = (self.notice,) if self.notice else ()
             await asyncio.sleep(LOOK_EVERY_S)
 
     def thin(self, end: int) -> None:
-        """It blocks."""
+        """The deciding process writes no volume before `end` again. It blocks."""
         try:
             sizes = self._volumes.sizes()
             over_bytes = sum(sizes.values()) - self._retention.ledger_gib * 2**30
-            for first, size_bytes in sizes.items():
+            is_due = self._give_notice(sum(sizes.values()) / 2**30)
+            for first, size_bytes in sizes.items() if is_due else ():
                 if over_bytes > 0 and first < end and first not in self._done:
                     over_bytes -= size_bytes - (self._thin(first) or size_bytes)
         except OSError as error:
             _log.warning("cannot delete the oldest bundles", error=str(error))
+
+    def _give_notice(self, used_gib: float) -> bool:
+        """Returns whether it has been given for long enough."""
+        limit_gib, now_ns = self._retention.ledger_gib, self._machine.wall_ns()
+        if used_gib < NOTICE_SHARE * limit_gib:
+            self.notice = ""
+            return False
+        self.notice = (
+            f"The ledger takes {used_gib:.2g} GiB. Past {limit_gib:g}, the oldest verdicts lose"
+            " their bundles. To keep those, raise `retention.ledger_gib` or take a backup."
+        )
+        try:
+            since_ns = int(b"".join(read_records(self._notice_path, NOTICE_KIND)))
+        except (FileNotFoundError, ValueError):
+            write_records(self._notice_path, NOTICE_KIND, [b"%d" % now_ns], self._machine.disk)
+            return False
+        return abs(now_ns - since_ns) >= self._retention.keep_hours * 3600e9
 
     def _thin(self, first: int) -> int:
         """Returns the volume's size, if that has changed."""

@@ -22,7 +22,7 @@ from firstfault.ledger.messages import NO_BALLOT, Ballot, Vote
 from firstfault.wire.lives import EXCUSAL, Lives
 from firstfault.wire.members import Members
 
-FORMAT = 4
+FORMAT = 5  # since which a value may be thinned, and an earlier release would misread its digest
 OLDEST_FORMAT = 1
 ROUND_BITS = 24  # of a round, below those that name its incarnation
 

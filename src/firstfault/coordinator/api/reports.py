@@ -45,11 +45,12 @@ class Reports:
         self.live: Live | None = None
         self.quorum: Quorum | None = None
         self.stores: tuple[StoreStatus, ...] = ()
+        self._notes: tuple[str, ...] = ()
         self.seen_at_s = -math.inf  # on the monotonic clock
 
     def see(self, seen: calls.CoordinatorStatus, now_s: float) -> None:
         self.live, self.quorum, self.stores = seen.live, seen.quorum, seen.stores
-        self.seen_at_s = now_s
+        self.seen_at_s, self._notes = now_s, seen.notes
         # The ledger covers for it first. A restart is safe only once the bulk lane does too.
         if any(store.covered not in (None, seen.quorum.excused) for store in seen.stores):
             self.quorum = replace(seen.quorum, excused="")
@@ -99,7 +100,8 @@ class Reports:
         return goodput.report(self.history, self.live, self._now_ns, last_s)
 
     def status(self) -> Status:
-        return status.status(self.history, self.live, self.quorum, self.stores, self._now_ns)
+        found = status.status(self.history, self.live, self.quorum, self.stores, self._now_ns)
+        return replace(found, notes=(*found.notes, *self._notes))
 
     def incidents(self, last: int = 0) -> list[IncidentRow]:
         history, figures = self.history, self._figures()
