@@ -171,7 +171,7 @@ class SitOuts:
             if cause := self._own_trouble(replica, trouble, cut_off.get(replica)):
                 causes[replica] = cause
         causes = {r: cause for r, cause in cut_off.items() if cause.host in reach.gone} | causes
-        if cut_off and self._all_wait_for(cut_off, troubles):
+        if cut_off.keys() - causes.keys() and self._all_wait_for(cut_off, troubles):
             # If another cause explains the wait, nothing shows that a silent agent's ranks stopped.
             shown = {r: each for r, each in cut_off.items() if reach.is_heard(each.host)}
             causes = (shown | causes) if causes else self._likeliest(cut_off, troubles)
