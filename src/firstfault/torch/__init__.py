@@ -20,6 +20,7 @@ docs/pytorch.md is the manual. In reading order:
     skeleton       how state is taken apart; checkpoints name this module
 """
 
+from firstfault.torch.checkpoints.foreign import StartFrom
 from firstfault.torch.checks import division
 from firstfault.torch.loop.step import Interrupted, Step
 from firstfault.torch.refusal import RefusalError
@@ -27,6 +28,15 @@ from firstfault.torch.state.counts import Counts
 from firstfault.torch.state.streams import Stream
 from firstfault.torch.training import Training, join
 
-__all__ = ["Counts", "Interrupted", "RefusalError", "Step", "Stream", "Training", "join"]
+__all__ = [
+    "Counts",
+    "Interrupted",
+    "RefusalError",
+    "StartFrom",
+    "Step",
+    "Stream",
+    "Training",
+    "join",
+]
 
 division.watch()  # a script may read WORLD_SIZE before it joins

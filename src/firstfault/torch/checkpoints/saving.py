@@ -33,6 +33,8 @@ from firstfault.rank.folder import Fenced, Folder, Turn
 from firstfault.rank.lineages import Shape, Unusable, folder_of
 from firstfault.rank.routes import informs_store
 from firstfault.rank.run_folder import read_view
+from firstfault.torch.checkpoints.by_name import OtherModel
+from firstfault.torch.checkpoints.foreign import Foreign, StartFrom
 from firstfault.torch.checkpoints.gathering import Ring
 from firstfault.torch.checkpoints.loading import Damaged, Sliced
 from firstfault.torch.checkpoints.slices import Division, Index
@@ -83,6 +85,8 @@ class Checkpoints:
         self.job_name = f"job{runtime.driver.view.ledger}-{runtime.driver.view.first_epoch}"
         self._job_number = 0  # in the folder, as last seen
         self._origin: Checkpoint | None = None
+        self.start_from: StartFrom | None = None
+        self._foreign: Foreign | None = None
         # Its shard stays open, since twins may train on and prune it while this rank is paused.
         self._opened: tuple[BinaryIO, int] | None = None
         self._files = ExitStack()
@@ -123,7 +127,11 @@ class Checkpoints:
                 self._runtime.tell(self._runtime.driver.found, correction)
         if self._origin and self.speaks:
             self._runtime.say(f"resuming from {self._folder.root / folder_of(self._origin)}")
-        elif self.speaks and not view.fresh and self._folder.has_trained_before():
+        elif (
+            self.speaks
+            and not (view.fresh or self.start_from)
+            and self._folder.has_trained_before()
+        ):
             self._runtime.say(f"{self._folder.root} holds no checkpoint; starting at step 0")
         return self._origin.step if self._origin else 0
 
@@ -146,6 +154,22 @@ class Checkpoints:
                     "tracks; run the script that wrote it, or give this job a new folder "
                     f"({' '.join(str(error).split())})"
                 ) from None
+
+    def read_foreign(self, read: Callable[[Foreign], object]) -> None:
+        """Likewise, if there is nothing to `read`, and the script has named a folder for that."""
+        if self._origin or (start := self.start_from) is None:
+            return
+        try:
+            if self._foreign is None:
+                self._foreign = Foreign(start, self._runtime.job, self._shard)
+                if self.speaks:
+                    self._runtime.say(f"starting from {start.folder}")
+            read(self._foreign)
+        except (RuntimeError, ValueError, KeyError, TypeError, OtherModel) as error:
+            if is_of_the_host(error):
+                raise
+            why = " ".join(str(error).split())
+            raise RefusalError(f"the job cannot start from {start.folder}: {why}") from None
 
     def _open(self, view: View, origin: Checkpoint) -> tuple[BinaryIO, int]:
         file = self._folder.open(view, origin, self._files)

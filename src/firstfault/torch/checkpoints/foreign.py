@@ -1,0 +1,159 @@
+"""Folders of `torch.distributed.checkpoint` (DCP): a job may start from one, and export one.
+
+A misfit is a ValueError, or whatever the script's objects raise.
+"""
+
+import os
+import re
+import secrets
+import shutil
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import torch
+import torch.distributed as dist
+
+from firstfault.job.spec import Job
+from firstfault.torch import skeleton
+from firstfault.torch.checkpoints import names
+from firstfault.torch.checkpoints.by_name import Load, Named
+from firstfault.torch.loop.course import Course
+from firstfault.torch.refusal import RefusalError
+from firstfault.torch.state import digests
+from firstfault.torch.state.tracked import State
+
+METADATA = ".metadata"
+_STEP_KEYS = names.STEP, "global_step", "train_state.step"  # the last is torchtitan's
+_SHAPE = "shape"  # of the replica that has exported it, if its ranks held different things
+
+
+class StartFrom(NamedTuple):
+    """A folder that DCP has saved. docs/checkpoints.md has the rest."""
+
+    folder: str | os.PathLike[str]
+    step: int | None = None
+    batches: int | None = None
+    keys: Mapping[str, str | None] = {}
+    next_phase: int | None = None  # from 1, if it was saved between two; 0 if in a loop
+    load: Callable[[Path], object] | None = None  # into the tracked objects, in place of `keys`
+
+
+class Foreign:
+    def __init__(self, start: StartFrom, job: Job, shard: int) -> None:
+        self._start, self._job, self.next_phase = start, job, start.next_phase
+        if not (self.next_phase is None or _is_a_count(self.next_phase)):
+            raise ValueError(f"next_phase must be a count, not {self.next_phase!r}")
+        self._saved = _opened(Path(start.folder))
+        if _SHAPE in self._saved.keys and _value(self._saved, _SHAPE) == (job.tp, job.pp):
+            self._saved.prefer(f"shard_{shard}.")
+
+    def course(self) -> Course:
+        """As a checkpoint of the first format gives it, which knows no loop either."""
+        start = self._start
+        step = self._number(_STEP_KEYS) if start.step is None else start.step
+        if step is None and (named := re.fullmatch(r"step[-_](\d+)", Path(start.folder).name)):
+            step = int(named[1])
+        if step is None:
+            raise ValueError("it does not say at which step it was saved; give StartFrom step=")
+        batches = self._number([names.BATCHES]) if start.batches is None else start.batches
+        if not (_is_a_count(step) and _is_a_count(batches or 0)):
+            raise ValueError(f"step and batches must be counts, not {step!r} and {batches!r}")
+        if batches is None and step:
+            raise ValueError(
+                "it does not say how many batches it has trained on; give StartFrom batches=, "
+                "which under DDP is the step times the replicas that saved it"
+            )
+        loop = self.next_phase - 1 if self.next_phase else 1
+        return Course(step, batches or 0, loop=loop, total=step, ending="total", format=1)
+
+    def load(self, state: State) -> bool:
+        """Returns as `State.read` does."""
+        if self._start.load:
+            self._start.load(Path(self._start.folder))
+        else:
+            state.take(Load(self._saved, state, self._job.pp == 1).tree(self._start.keys))
+        return False
+
+    def _number(self, keys: Sequence[str]) -> int | None:
+        """At the top, or in one object there."""
+        tops = sorted({key.partition(".")[0] for key in self._saved.keys})
+        for wanted in (keys, [f"{top}.{key}" for top in tops for key in keys]):
+            found = self._saved.fetch({key: None for key in wanted if key in self._saved.keys})
+            if len(numbers := set(map(int, found.values()))) == 1:
+                return numbers.pop()
+        return None
+
+
+def export(folder: Path, state: State, course: Course, job: Job, leads: bool) -> bool:
+    """In every rank of a replica, whose first decides. The folder appears whole, and only once."""
+    import torch.distributed.checkpoint as dcp
+
+    shard = dist.group.WORLD.rank()
+    first = [_plan(folder, course.step) if leads and not shard else ("", "")]
+    dist.broadcast_object_list(first, group_src=0)
+    draft, refusal = first[0]
+    if refusal:
+        raise RefusalError(refusal)
+    if not draft:
+        return False
+    unused = course.unused()
+    counts = {names.STEP: int(course.step), names.BATCHES: unused.number(len(unused.skipped))}
+    dcp.save(counts | _kept_apart(names.named(state), job, shard), checkpoint_id=draft)
+    if not shard:
+        try:
+            os.rename(draft, folder)
+        except OSError:
+            shutil.rmtree(draft, ignore_errors=True)
+            if not (folder / METADATA).exists():  # or a twin has led meanwhile
+                raise
+    dist.barrier()
+    return True
+
+
+def _plan(folder: Path, step: int) -> tuple[str, str]:
+    """Where to write it first, if it is due, or else why it is refused."""
+    if not (folder.exists() and (folder.is_file() or any(folder.iterdir()))):
+        return str(folder.with_name(f".{folder.name}.{secrets.token_hex(4)}")), ""
+    saved = _opened(folder) if (folder / METADATA).exists() else None
+    if saved and names.STEP in saved.keys and _value(saved, names.STEP) == step:
+        return "", ""  # a restarted job has come to that line again
+    return "", f"{folder} holds something else than step {step}; give each export its own folder"
+
+
+def _kept_apart(tree: dict[str, Any], job: Job, shard: int) -> dict[str, Any]:
+    """DCP saves one rank's value for a key, unless it is a DTensor. Stages may share their keys."""
+    if dist.group.WORLD.size() == 1:
+        return tree
+    leaves = names.leaves(tree).items()
+    plain = {p: v for p, v in leaves if not torch.is_tensor(v) or skeleton.local(v) is v}
+    meshes = {p: repr(v.device_mesh.mesh.tolist()).encode() for p, v in leaves if p not in plain}
+    own = meshes | {path: digests.of_tree([each]) for path, each in plain.items()}
+    everyone: list[Any] = [None] * dist.group.WORLD.size()
+    dist.all_gather_object(everyone, own)
+    apart = {path for path in own if any(of.get(path, own[path]) != own[path] for of in everyone)}
+    return names.mapped(tree, (), lambda path, each: None if path in apart else each) | {  # type: ignore[no-any-return]
+        _SHAPE: (job.tp, job.pp),
+        f"shard_{shard}": {names.key_of(path): each for path, each in leaves if path in apart},
+    }
+
+
+def _opened(folder: Path) -> Named:
+    import torch.distributed.checkpoint as dcp
+
+    if not (folder / METADATA).is_file():
+        raise ValueError(f"it has no file {METADATA}, so it is no whole checkpoint of DCP's")
+    try:
+        return Named(folder, dcp.FileSystemReader(folder).read_metadata())
+    except OSError:
+        raise
+    except Exception as error:  # as a pickle may raise any
+        raise ValueError(f"its {METADATA} cannot be read: {error!r}") from None
+
+
+def _value(saved: Named, key: str) -> Any:
+    return saved.fetch({key: None})[key]
+
+
+def _is_a_count(value: object) -> bool:
+    return type(value) is int and value >= 0

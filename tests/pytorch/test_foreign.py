@@ -1,0 +1,91 @@
+"""Starting from a folder of `torch.distributed.checkpoint`, and exporting one."""
+
+import pytest
+
+torch = pytest.importorskip("torch")
+
+import torch.distributed.checkpoint as dcp  # noqa: E402
+from torch import nn  # noqa: E402
+from torch.distributed.checkpoint import state_dict as library  # noqa: E402
+
+from firstfault.job.spec import Job  # noqa: E402
+from firstfault.torch import StartFrom  # noqa: E402
+from firstfault.torch.checkpoints.by_name import OtherModel  # noqa: E402
+from firstfault.torch.checkpoints.foreign import Foreign  # noqa: E402
+from firstfault.torch.state.tracked import State  # noqa: E402
+
+pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is")
+
+
+def trained(seed, steps=2):
+    torch.manual_seed(seed)
+    model = nn.Sequential(nn.Conv2d(3, 40, 3), nn.BatchNorm2d(40), nn.Linear(3, 3), nn.Linear(3, 3))
+    model.to(memory_format=torch.channels_last)[3].weight = model[2].weight
+    optimizer = torch.optim.AdamW(model.parameters())
+    scheduler = torch.optim.lr_scheduler.StepLR(optimizer, 1)
+    for _ in range(steps):
+        model(torch.randn(2, 3, 5, 5)).square().sum().backward()
+        optimizer.step(), optimizer.zero_grad(), scheduler.step()
+    return State([model, optimizer, scheduler], [])
+
+
+def as_the_tutorial(model, optimizer, scheduler):
+    weights, moments = library.get_state_dict(model, optimizer)
+    return {"app": {"model": weights, "optim": moments, "step": 40}, "lr": scheduler.state_dict()}
+
+
+def as_they_are(model, optimizer, scheduler):
+    return {"net": model, "opt": optimizer, "sched": scheduler, "step": torch.tensor(40)}
+
+
+def as_torchtitan(model, optimizer, scheduler):
+    options = library.StateDictOptions(flatten_optimizer_state_dict=True)
+    weights, moments = library.get_state_dict(model, optimizer, options=options)
+    return weights | {"optimizer": moments, "lr_scheduler": scheduler, "train_state": {"step": 40}}
+
+
+def foreign(folder, **options):
+    return Foreign(StartFrom(folder, **options), Job(tp=1, pp=1, dp=3, ranks_per_host=1), 0)
+
+
+@pytest.mark.parametrize("arranged", [as_the_tutorial, as_they_are, as_torchtitan])
+def test_another_programs_folder_gives_its_state_and_step(tmp_path, arranged):
+    dcp.save(arranged(*(theirs := trained(1)).objects), checkpoint_id=tmp_path)
+    (found := foreign(tmp_path, batches=80)).load(ours := trained(2, 0))
+    assert (ours.digest(), found.course().step) == (theirs.digest(), 40)
+
+
+def test_what_a_folder_lacks_or_holds_twice_must_be_said(tmp_path):
+    both = {"a": trained(1).objects[0], "b": (b := trained(3).objects[0])}
+    dcp.save(both, checkpoint_id=tmp_path)
+    for given, lacking in [({}, "step"), ({"step": 3}, "batches")]:
+        with pytest.raises(ValueError, match=f"give StartFrom {lacking}="):
+            foreign(tmp_path, **given).course()
+    for keys, why in [
+        ({}, "model could be under any of a, b"),
+        ({"model": "b"}, "optimizer could be nowhere"),
+        ({"model": "c"}, r"it has no c\.0\.weight"),
+        ({"net": "b"}, "net is none of the tracked objects: model, optimizer, StepLR"),
+    ]:
+        with pytest.raises((ValueError, OtherModel), match=why):
+            foreign(tmp_path, keys=keys).load(trained(2, 0))
+    keys = {"model": "b", "optimizer": None, "StepLR": None}
+    foreign(tmp_path, keys=keys).load(ours := trained(2, 0))
+    assert ours.parameters()[0].equal(b[0].weight) and not ours.objects[1].state
+
+
+@pytest.mark.parametrize(
+    ("layers", "why"), [([4], r"model\.1\.bias has no place"), ([4, 5], r"has the shape \[4, 4\]")]
+)
+def test_another_model_is_refused(tmp_path, layers, why):
+    dcp.save({"model": nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 4))}, checkpoint_id=tmp_path)
+    with pytest.raises(OtherModel, match=why):
+        foreign(tmp_path).load(State([nn.Sequential(*(nn.Linear(4, n) for n in layers))], []))
+
+
+def test_a_folder_that_is_no_checkpoint_is_refused(tmp_path):
+    with pytest.raises(ValueError, match=r"no file \.metadata"):
+        foreign(tmp_path)
+    (tmp_path / ".metadata").write_text("half")
+    with pytest.raises(ValueError, match="cannot be read"):
+        foreign(tmp_path)
