@@ -2,6 +2,7 @@
 
 import errno
 import mmap
+from itertools import count
 
 import pytest
 import uvloop
@@ -24,10 +25,13 @@ def test_the_ledgers_disk_use_levels_off():
     assert sizes[1] <= sizes[0] + 1
 
 
-@GROWS
-def test_checkpoints_are_pruned_while_no_coordinator_is_reached(tmp_path):
-    Lineage(tmp_path, 1).save(10, 20, 30, 40, 50).prune(Checkpoint(0, 10), keep=1)
-    assert len(kept(tmp_path)) <= 2
+@pytest.mark.parametrize(("every_s", "most"), [(1000, 6), (100, 18)])
+def test_checkpoints_are_pruned_while_no_coordinator_is_reached(tmp_path, every_s, most):
+    writer = Lineage(tmp_path, 1, clock=count(0, every_s).__next__)
+    for step in range(10, 410, 10):
+        writer.save(step).prune(Checkpoint(0, 10), keep=1)
+        assert len(kept(tmp_path)) <= most
+    assert {"lineage-0/step-10", "lineage-0/step-400"} <= {*kept(tmp_path)}
 
 
 @GROWS

@@ -3,9 +3,11 @@
 import errno
 import pkgutil
 import shutil
+import time
 import tracemalloc
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
+from itertools import count
 from pathlib import Path
 
 import pytest
@@ -23,9 +25,9 @@ KEPT = Path(__file__).parents[1] / "fixtures/checkpoints"
 class Lineage:
     """The ranks of its writer, once they have found what to start from."""
 
-    def __init__(self, root, ledger, shape=TWO_STAGES, **view):
+    def __init__(self, root, ledger, shape=TWO_STAGES, clock=time.monotonic, **view):
         self.view = View(ledger=ledger, **view)
-        self.ranks = [Folder(Disk(root), shape, shard) for shard in range(shape.shards)]
+        self.ranks = [Folder(Disk(root), shape, shard, clock) for shard in range(shape.shards)]
         (self.origin,) = {rank.origin(self.view) for rank in self.ranks}
 
     def save(self, *steps, shards=(0, 1), host="h0", by_break=False):
@@ -156,11 +158,20 @@ def test_a_rerun_chooses_again_if_a_live_run_prunes_its_checkpoint_as_it_begins(
     assert Lineage(tmp_path, 2).read(1) == b"1 20"
 
 
-@pytest.mark.xfail(strict=True, reason="any of them may be the one that the ledger holds")
 def test_checkpoints_do_not_pile_up_while_no_coordinator_is_reached(tmp_path):
-    job = Lineage(tmp_path, 1).save(*range(10, 200, 10))
-    job.prune(Checkpoint(0, 10), keep=2)
-    assert len(kept(tmp_path)) < 10
+    """Nor does a writer that alone is cut off delete what a plan names, however long it goes on."""
+    writer = Lineage(tmp_path, 1, clock=count(0, 1000).__next__)
+    for step in range(1, 41):
+        writer.save(step).prune(None, keep=1)
+        if step == 20:
+            named = Folder(Disk(tmp_path), TWO_STAGES, 0).latest_complete(writer.view, marks=True)
+    assert len(kept(tmp_path)) == 3 + 4 + 3
+    assert Lineage(tmp_path, 1, **restart(1, restore=named)).read() == b"1 20"
+
+
+def test_a_ledger_that_is_many_quick_checkpoints_behind_loses_none(tmp_path):
+    Lineage(tmp_path, 1).save(*range(1, 21)).prune(Checkpoint(0, 1), keep=1)
+    assert len(kept(tmp_path)) == 20
 
 
 @pytest.mark.parametrize("held", [0, 10])

@@ -36,6 +36,7 @@ from firstfault.job.view import Checkpoint, View
 from firstfault.rank.disk import Disk, numbered
 
 BY_BREAK = "by-break"  # beside the shards of a checkpoint that ended a loop so
+SEEN = "seen"  # and of one that an agent has looked at, for the coordinators
 
 
 class Unusable(Exception):

@@ -40,7 +40,7 @@ class FolderLooks:
             with suppress(OSError, Unusable):
                 if not folder.root.exists():  # so another host's answer is worth the wait
                     return
-                found = folder.latest_complete(look.view)
+                found = folder.latest_complete(look.view, marks=True)
             took_s = time.monotonic() - began_s
             with suppress(RuntimeError):  # the agent has closed its loop
                 loop.call_soon_threadsafe(
