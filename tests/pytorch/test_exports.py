@@ -18,11 +18,13 @@ optimizer = torch.optim.AdamW(model.parameters(), 0.1)
 schedule = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
 job.track(model, optimizer, schedule)
 for total in job.phases([3, 6, 8]):
-    for step in job.steps(total):
+    for step in job.steps(total, manual=True):
         with step:
             if "all die" in sys.argv and step.number == 7:
                 die_once()
             model(torch.ones(4) * (1 + step.batch % 3)).square().sum().backward()
+            step.reduce()
+            optimizer.step(), optimizer.zero_grad()
         if step.committed and job.step == 4 and "exports" in sys.argv:
             job.export("within")
     schedule.step()

@@ -45,7 +45,9 @@ def as_torchtitan(model, optimizer, scheduler):
 
 
 def foreign(folder, **options):
-    return Foreign(StartFrom(folder, **options), Job(tp=1, pp=1, dp=1, ranks_per_host=1, hosts=("h0",)), 0)
+    return Foreign(
+        StartFrom(folder, **options), Job(tp=1, pp=1, dp=1, ranks_per_host=1, hosts=("h0",)), 0
+    )
 
 
 @pytest.mark.parametrize("arranged", [as_the_tutorial, as_they_are, as_torchtitan])
