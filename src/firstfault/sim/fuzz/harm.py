@@ -17,6 +17,7 @@ from itertools import pairwise
 from statistics import median
 
 from firstfault import records
+from firstfault.sim import faults
 from firstfault.sim.checker.laggards import laggards
 from firstfault.sim.checker.run import Decision, Run, Step
 from firstfault.sim.checker.stops import stopped_until_s, stops_its_hosts
@@ -40,6 +41,8 @@ def harm_done(run: Run) -> Iterator[str]:
     incidents = sum(len(hit.targets) for hit in run.faults.values() if stops_its_hosts(run, hit))
     incidents += sum(paused.pause.replica is not None for paused in run.pauses)
     incidents += sum(map(len, laggards(run, run.end_s).values()))
+    planned = (hit for hit in run.faults.values() if isinstance(hit.fault, faults.Maintenance))
+    incidents += sum(len(hit.targets) for hit in planned)  # which the twin refuses to do
     if not incidents:
         yield from _differences(run, twin)
         return
