@@ -12,6 +12,7 @@ from functools import cached_property, partial
 from firstfault.evidence.events import Lane
 from firstfault.store.messages import Confirm, Confirmation
 from firstfault.store.reader import EvidenceReader
+from firstfault.store.repair import GRACE_S, RETRY_S
 from firstfault.store.segments import URGENT_FOLDER, bulk_folder
 from firstfault.wire.frames import frame
 from firstfault.wire.members import Location
@@ -19,6 +20,7 @@ from firstfault.wire.network import Network, PeerLink
 from firstfault.wire.peers import Address
 
 PATIENCE_S = 0.6  # a busy gateway syncs a batch up to 0.3 s after its peers
+FETCHING_S = GRACE_S + RETRY_S + PATIENCE_S  # for batches that only peers were sent
 RESEND_S = 0.1
 
 
@@ -31,15 +33,15 @@ class Confirmer:
         self._answered = asyncio.Event()
         self._turn = asyncio.Lock()
 
-    async def confirm(self, reader: EvidenceReader) -> bool:
+    async def confirm(self, reader: EvidenceReader, patience_s: float) -> bool:
         """One round is under way at a time, and serves all who called before it began."""
         before = self._ticket
         async with self._turn:
             if self._ticket == before:
-                await self._ask(reader)
+                await self._ask(reader, patience_s)
         return self._confirmed > before
 
-    async def _ask(self, reader: EvidenceReader) -> None:
+    async def _ask(self, reader: EvidenceReader, patience_s: float) -> None:
         self._ticket += 1
         self._unanswered = set(self._links)
         folders = {port: bulk_folder(shard) for shard, port in enumerate(self._me.bulk_ports)}
@@ -48,7 +50,7 @@ class Confirmer:
             lambda: {port: reader.findings(folder) for port, folder in folders.items()}
         )
         self._answered.clear()
-        until_s = time.monotonic() + PATIENCE_S
+        until_s = time.monotonic() + patience_s
         while self._unanswered and time.monotonic() < until_s:
             for port in self._unanswered:
                 lane: Lane = "urgent" if port == self._me.port else "bulk"

@@ -9,9 +9,8 @@ from typing import Any
 from msgspec.structs import replace
 
 from firstfault.config.cluster import Config
-from firstfault.coordinator import calls
+from firstfault.coordinator import calls, confirmer
 from firstfault.coordinator.calls import CoordinatorStatus
-from firstfault.coordinator.confirmer import Confirmer
 from firstfault.coordinator.decider.core import Refused
 from firstfault.coordinator.ledger_files import Volumes
 from firstfault.coordinator.poster import Poster
@@ -38,7 +37,7 @@ class LocalClient:
         self._volumes = Volumes(config.coordinator(network.me.name).data)
         self._pipe = Pipe(calls.CallResult, self._on_answer, on_close)
         self._poster = Poster(config, network)
-        self._confirmer = Confirmer(config.locations[network.me.name], network)
+        self._confirmer = confirmer.Confirmer(config.locations[network.me.name], network)
         self.is_secure = config.credentials is not None
         self._numbers = count()
         self._asked: dict[int, asyncio.Future[calls.CallResult]] = {}
@@ -70,9 +69,11 @@ class LocalClient:
         """A count of entries that covers all that any client had seen by the time of this call."""
         return int(await self._ask(calls.Barrier(), timeout_s, int))
 
-    async def holds_all_events(self, reader: EvidenceReader) -> bool:
+    async def holds_all_events(
+        self, reader: EvidenceReader, patience_s: float = confirmer.PATIENCE_S
+    ) -> bool:
         """Whether this disk is seen, soon, to hold every event acknowledged before this call."""
-        return await self._confirmer.confirm(reader)
+        return await self._confirmer.confirm(reader, patience_s)
 
     async def request(self, request: Request, request_id: str, actor: str, timeout_s: float) -> int:
         """The index of the entry that records it. Raises Refused or NoQuorum."""
