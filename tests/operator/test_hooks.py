@@ -70,6 +70,26 @@ def test_a_webhook_outlives_the_coordinator_that_owed_it(tmp_path, ledger, webho
     assert "&lt;!channel&gt;" in body["text"]
 
 
+def test_a_page_is_followed_by_word_that_the_job_has_recovered(ledger):
+    def due():
+        history = History()
+        for value in ledger.values:
+            history.apply(value)
+        return owed(history, HooksTable(webhook="http://127.0.0.1/"), time.time_ns())
+
+    (page,) = due()
+    ledger.add(records.Note("hook", "delivered"), request_id=f"hook/{page.id}")
+    assert not due()
+    (replica,) = ledger.records(records.Ruling)[0].plan.replicas
+    ledger.add(records.Admit((replica,)))
+    ledger.add(records.Healed((replica,)))
+    (word,) = due()
+    assert word.id == f"{page.id}-over" and word.payload["incident"] is None
+    assert word.payload["recovered"].status == "recovered" and "is over" in word.payload["text"]
+    ledger.add(records.Note("hook", "delivered"), request_id=f"hook/{word.id}")
+    assert not due()
+
+
 def test_a_webhook_is_left_alone_for_as_long_as_it_asks(tmp_path, ledger, webhook, monkeypatch):
     waits_s, sleep = [], asyncio.sleep
     monkeypatch.setattr(

@@ -32,6 +32,7 @@ COMMANDS = {
     "spares": ("operate", "Manage the spare pool."),
     "restart": ("operate", "Restart the whole job from its last checkpoint."),
     "recover": ("operate", "Resume deciding after a majority of coordinators was lost."),
+    "backup": ("backup", "Copy a running coordinator's ledger and events."),
     "coordinators": ("coordinators", "List, add, move or retire coordinators."),
     "replay": ("replay", "Recompute a verdict from its evidence bundle."),
     "analyze": ("analyze", "Find the root in collected logs or Flight Recorder dumps."),

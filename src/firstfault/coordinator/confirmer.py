@@ -10,9 +10,9 @@ from contextlib import suppress
 from functools import cached_property, partial
 
 from firstfault.evidence.events import Lane
+from firstfault.store.gaps import GRACE_S, RETRY_S
 from firstfault.store.messages import Confirm, Confirmation
 from firstfault.store.reader import EvidenceReader
-from firstfault.store.repair import GRACE_S, RETRY_S
 from firstfault.store.segments import URGENT_FOLDER, bulk_folder
 from firstfault.wire.frames import frame
 from firstfault.wire.members import Location

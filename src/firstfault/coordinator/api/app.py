@@ -17,6 +17,7 @@ from firstfault.coordinator.api.errors import Misdirected, NotFound, TooMany
 from firstfault.coordinator.api.guard import Guard, is_stale, mark_stale
 from firstfault.coordinator.api.schema import Schemas, body, reply
 from firstfault.coordinator.api.service import READ_PATIENCE_S, Service
+from firstfault.coordinator.confirmer import FETCHING_S
 from firstfault.coordinator.local import NoQuorum, Refused
 from firstfault.report import hosts, models
 from firstfault.store.reader import ForeignCursor
@@ -120,6 +121,14 @@ def _job_routes(app: APIRouter, service: Service, schemas: Schemas) -> None:
     async def report(last_s: Annotated[float | None, Query(gt=0, le=1e10)] = None) -> Response:
         """Goodput, lost time by cause, and the hosts with incidents: in all, or of late."""
         return reply(reports.report(last_s))
+
+    @app.get("/v1/barrier", **schemas.route(int))
+    async def barrier(request: Request) -> Response:
+        """The number of records. It is stale unless this disk also has every acknowledged event."""
+        slot = service.state.slot
+        if not await service.local.holds_all_events(reports.reader, FETCHING_S):
+            mark_stale(request.scope)
+        return reply(slot)
 
     @app.get("/v1/layout", **schemas.route(models.Layout))
     async def layout() -> Response:

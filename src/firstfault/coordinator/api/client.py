@@ -110,6 +110,10 @@ class Client:
     def entries_in_words(self, last: int) -> list[models.HistoryRow]:
         return self._get("/v1/history", list[models.HistoryRow], last=last)
 
+    def barrier(self) -> int:
+        body = self._read("/v1/barrier", {"wait_s": READ_TIMEOUT_S}, READ_TIMEOUT_S)
+        return self._decode(body, int)
+
     def events(self, query: models.EventQuery) -> models.EventPage:
         if len(query.hosts) > MAX_URL_HOSTLIST:
             page, wanted = self.events(replace(query, hosts="")), _host_set(query.hosts)
@@ -171,7 +175,7 @@ class Client:
                     " so this would begin a second ledger. Use `firstfault coordinators add`"
                 )
 
-    def _get(self, path: str, kind: type[_T], **params: Any) -> _T:
+    def _get(self, path: str, kind: type[_T], /, **params: Any) -> _T:
         return self._decode(self._read(path, params), kind)
 
     def _decode(self, data: bytes, kind: type[_T]) -> _T:

@@ -140,4 +140,12 @@ def _excused_steps(run: Run, earned: list[Decision], step_s: float) -> int:
                 excused += RETURN_STEPS + sum(made.at_s <= s.at_s <= until_s for s in run.steps)
         elif (plan := records.plan_of(made.record)) and plan.scope == "partial":
             excused += len(plan.replicas) * (timing.resync_s / step_s + RETURN_STEPS)
+            if plan.trigger == "eviction":  # an operator has taken hosts that no spare replaced
+                excused += sum(_steps_parked(run, made, replica) for replica in plan.parked)
     return math.ceil(excused)
+
+
+def _steps_parked(run: Run, since: Decision, replica: int) -> int:
+    later = (made.at_s for made, plan in run.plans if replica in plan.replicas)
+    until_s = min((at_s for at_s in later if at_s > since.at_s), default=math.inf)
+    return sum(since.at_s <= step.at_s <= until_s for step in run.steps)
