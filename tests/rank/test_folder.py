@@ -501,3 +501,28 @@ def test_a_replaced_writer_whose_listings_lag_harms_no_checkpoint_and_no_export(
     assert not zombie.take_turn(path, zombie.turn(first.view, 30, 1))
     assert Lineage(tmp_path, 1, **restart(2, restore=Checkpoint(1, 20))).read() == b"1 20"
     assert Lineage(tmp_path, 2).read() == b"1 20"
+
+
+def rolled_back(root, named, epoch, **view):
+    return Lineage(root, 1, lineage=epoch, epoch=epoch, restore=named, rollback=epoch, **view)
+
+
+def test_a_rollback_finds_its_step_among_all_that_led_to_the_lineage(tmp_path):
+    Lineage(tmp_path, 1).save(10, 20, 30)
+    second = Lineage(tmp_path, 1, lineage=1, epoch=1, restore=Checkpoint(0, 20)).save(30, 40)
+    assert second.ranks[0].kept(second.view, None) == (40, 30, 20, 10)
+    assert rolled_back(tmp_path, Checkpoint(1, 10), 2).origin == Checkpoint(0, 10)
+    assert rolled_back(tmp_path, Checkpoint(1, 30), 3).origin == Checkpoint(1, 30)
+    with pytest.raises(Unusable, match="no longer holds the checkpoint of step 15"):
+        rolled_back(tmp_path, Checkpoint(1, 15), 4)
+
+
+def test_nothing_from_before_a_rollback_is_pruned_or_loaded(tmp_path):
+    Lineage(tmp_path, 1).save(10, 20, 30)
+    rebooted = rolled_back(tmp_path, Checkpoint(0, 10), 1, ended={"h0": 1})
+    assert rebooted.origin == Checkpoint(0, 10)
+    rebooted.save(20)
+    assert Lineage(tmp_path, 2).origin == Checkpoint(1, 20)
+    rebooted.save(30, 40).ranks[0].prune(replace(rebooted.view, recorded=Checkpoint(1, 40)), 1)
+    left = sorted(str(path.relative_to(tmp_path)) for path in tmp_path.glob("*/step-*"))
+    assert left == [*(f"lineage-0/step-{step}" for step in (10, 20, 30)), "lineage-1/step-40"]

@@ -1,6 +1,7 @@
 """An operator's planned work in virtual time. The checker judges every run too."""
 
-from itertools import pairwise
+from collections import defaultdict
+from itertools import groupby, pairwise
 
 import pytest
 
@@ -8,7 +9,9 @@ from firstfault import records
 from firstfault.recovery.moves import Moves
 from firstfault.sim.checker.checks import violations
 from firstfault.sim.checker.run import Run
+from firstfault.sim.history import Applied
 from firstfault.sim.outcome import conclude
+from firstfault.sim.rank.process import CHECKPOINT_STEPS
 from firstfault.sim.virtual.run import run
 from tests.virtual.scenes import fault, outcome_of, scene
 
@@ -20,7 +23,7 @@ def played(*faults, job=None, duration_s=12, **tables):
     scenario = scene(*faults, job=JOB | (job or {}), duration_s=duration_s, **tables)
     history = run(scenario)
     outcome = conclude(scenario, history)
-    assert not outcome.violations
+    assert not outcome.violations, outcome.violations[0]
     return outcome, Run(scenario, history)
 
 
@@ -67,6 +70,15 @@ def test_a_fault_has_the_first_claim_on_the_standby():
     assert outcome.step_batches.count(3) <= 1 and len(recorded(ran, records.Leave)) == 2
 
 
+def test_faults_that_keep_the_standby_busy_put_a_move_off_only_for_so_long():
+    hosts = [f"holder:h{2 + 2 * (turn % 3)}" for turn in range(16)]
+    deaths = [fault("rank_crash", h, at_s=0.5 + 1.5 * n, id=f"d{n}") for n, h in enumerate(hosts)]
+    policy = {"join_timeout_s": 8.0, "max_strikes": 50}
+    _, ran = played(*deaths, fault("maintenance", "h0"), duration_s=28, policy=policy)
+    (moved_s,) = (made.at_s for made, plan in ran.plans if plan.trigger == "eviction")
+    assert 8 < moved_s < 10
+
+
 def test_a_release_calls_off_a_move_that_has_not_been_made():
     outcome, ran = played(fault("maintenance", "h0", for_s=0.3))
     assert recorded(ran, records.Leave) == [records.Leave((0,)), records.Leave(())]
@@ -89,3 +101,83 @@ def test_a_host_that_hangs_is_not_waited_for():
     work = fault("maintenance", "h0", on="injected", of="hang", delay_s=0.1)
     outcome = outcome_of(scene(hang, work, job=JOB))
     assert outcome.plans[0].at_s < 4 and not outcome.violations
+
+
+def resize(replicas, **when):
+    return {"kind": "resize", "replicas": replicas, **(when or {"at_s": 1.0})}
+
+
+def states(ran):
+    found = defaultdict(set)
+    for each in ran.history.of(Applied):
+        found[each.step].update(each.states)
+    return found
+
+
+@pytest.mark.parametrize("standby", [0, 1])
+def test_a_resize_changes_only_the_speed_of_a_job_with_a_global_batch(standby):
+    job = {"microbatches": 3, "standby": standby}
+    up, down = resize(6, at_s=1.0, id="up"), resize(2, at_s=6.0, id="down")
+    outcome, ran = played(up, down, resize(3, at_s=10.0), job=job, duration_s=17)
+    calm = states(played(job=job, duration_s=17)[1])
+    assert all(own <= calm[step] for step, own in states(ran).items())
+    sizes = [size for size, _ in groupby(outcome.step_members)]
+    assert sizes[0] == 4 and 6 in sizes and sizes[-2:] == [2, 3] and not outcome.verdicts
+    took_s = [later - earlier for earlier, later in pairwise(outcome.steps_at_s)]
+    assert min(took_s) < 0.8 * took_s[-1]
+    assert len(outcome.final.hosts) == 2 * (3 + standby)
+
+
+@pytest.mark.parametrize("standby", [0, 1])
+@pytest.mark.parametrize("size", [2, 6])
+def test_with_one_batch_for_each_replica_a_step_gets_the_new_size(standby, size):
+    outcome, _ = played(resize(size), job={"standby": standby})
+    assert outcome.step_batches[-8:] == [size] * 8
+
+
+@pytest.mark.parametrize("size", [2, 6])
+def test_a_full_restart_keeps_the_size(size):
+    outcome, _ = played(resize(size), {"kind": "common_cause", "at_s": 6.0}, duration_s=18)
+    assert outcome.plans[-1].scope == "full" and outcome.step_batches[-5:] == [size] * 5
+
+
+def test_a_host_of_an_added_replica_is_named_and_replaced_like_any():
+    outcome, _ = played(resize(5), fault("gpu_hang", "spare2", at_s=5.0), duration_s=16)
+    assert [each.hosts for each in outcome.verdicts] == [["spare2"]]
+    assert outcome.restarts == {5: 2} and outcome.final.replicas == 5
+
+
+def test_shrinking_past_a_dead_host_gives_it_no_second_incident():
+    death = fault("host_crash", "h7", id="death")
+    outcome, _ = played(death, resize(2, on="injected", of="death", delay_s=0.5), duration_s=20)
+    assert len(outcome.verdicts) == 1 and outcome.final.replicas == 2
+
+
+@pytest.mark.parametrize(
+    ("job", "size"), [({"spares": 3}, 5), ({"min_replicas": 3}, 2), ({"layout": "stage_major"}, 5)]
+)
+def test_a_size_that_the_job_cannot_have_is_refused(job, size):
+    outcome, ran = played(resize(size), job=job, duration_s=4)
+    assert not outcome.plans and not recorded(ran, records.Resize)
+
+
+def rollback(step):
+    return {"kind": "rollback", "id": "back", "step": step, "at_s": 1.6 * CHECKPOINT_STEPS}
+
+
+def first_steps(ran):
+    """Of each lineage."""
+    return [next(steps).step for _, steps in groupby(ran.steps, lambda step: step.lineage)]
+
+
+@pytest.mark.parametrize("fails", ["", "plan", "recovered"])
+def test_a_rollback_goes_back_and_no_later_restart_undoes_it(fails):
+    wreck = [fault("host_crash", *ALL, "spare0", on=fails, of="back", delay_s=0.1)] if fails else []
+    _, ran = played(rollback(CHECKPOINT_STEPS), *wreck, duration_s=1.6 * CHECKPOINT_STEPS + 15)
+    assert set(first_steps(ran)[1:]) == {CHECKPOINT_STEPS + 1}
+    assert sum(plan.scope == "full" for _, plan in ran.plans) == 1 + bool(fails)
+
+
+def test_a_rollback_to_a_step_with_no_checkpoint_restarts_nothing():
+    outcome, _ = played(rollback(CHECKPOINT_STEPS + 1), duration_s=2 * CHECKPOINT_STEPS)
+    assert not outcome.plans

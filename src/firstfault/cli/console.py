@@ -44,7 +44,7 @@ class Console:
             self._sitting.difference_update(plan.replicas)
         for closing in records.closings_of(record):
             self.say(words.closing_line(closing))
-        if isinstance(record, records.Lasted | records.Leave):
+        if isinstance(record, records.Lasted | records.Leave | records.Resize):
             self.say(entries.describe(entry, 0))
         if isinstance(record, records.Diagnosed):
             self.say(entries.conclusions(record))

@@ -27,6 +27,7 @@ from firstfault.cli.connect import (
     with_client,
 )
 from firstfault.coordinator.api.errors import Rejected, Unreachable
+from firstfault.job.spec import MAX_RANKS
 from firstfault.report import planned, words
 from firstfault.report.models import Done, Status
 
@@ -93,7 +94,8 @@ def _follow(client: Client, done: Done, wait_s: float, finished: Callable[[Statu
             if is_done:
                 return
             if found.condition == "ended":
-                raise Failure("the job ended before this was done", EXIT_ATTENTION)
+                why = found.failure and f": {found.failure}"
+                raise Failure(f"the job ended before this was done{why}", EXIT_ATTENTION)
         if elapsed_s >= wait_s:
             causes = "\n  ".join(["", *found.attention, *found.notes])
             raise Failure(f"not done after {wait_s:g} s, but it goes on{causes}", EXIT_TIMED_OUT)
@@ -220,6 +222,42 @@ def evict(
 
 
 @click.command()
+@click.argument("replicas", type=click.IntRange(1, MAX_RANKS))
+@_reason_option
+@wait_option
+@_yes_option
+@with_client
+def resize(
+    client: Client, replicas: int, reason: str, wait_s: float, yes: bool, as_json: bool
+) -> None:
+    """Give an elastic job this many replicas, and its standbys, while it trains.
+
+    Added replicas start on spares. The highest are removed, and their hosts become spares. No
+    sample is skipped or trained twice.
+    """
+    found = client.status()
+    if found.condition in ("waiting", "ended") and not client.stale:
+        raise Rejected("no job is running")
+    _confirm(
+        f"This takes {found.job} from {words.count(found.replicas - found.standby, 'replica')} to "
+        f"{replicas}, with {words.count(len(found.ready_spares), 'spare')} ready. Unless its loop "
+        "has global_batches, that changes the size of a step.",
+        yes,
+    )
+    done = _act(client, as_json, "resize", replicas=replicas, reason=reason)
+
+    def has_its_size(found: Status) -> bool:
+        if found.condition == "ended":
+            return False
+        if (found.wanted_replicas or found.replicas) != replicas + found.standby:
+            asked = [row for row in client.entries_in_words(1000) if row.kind == "resize"]
+            raise Failure(f"the resize was called off: {asked[-1].text if asked else ''}")
+        return not found.wanted_replicas and _trains(found) and not found.parked
+
+    _follow(client, done, wait_s, has_its_size)
+
+
+@click.command()
 @_hosts_argument
 @with_client
 def release(client: Client, hostlists: tuple[str, ...], as_json: bool) -> None:
@@ -270,6 +308,25 @@ def restart(
     ranks = words.count(found.ranks, "rank")
     _confirm(f"This restarts {ranks}, now at step {found.step:,}, {_from_checkpoint(found)}.", yes)
     _follow(client, _act(client, as_json, "restart", reason=reason), wait_s, _trains)
+
+
+@click.command()
+@click.argument("step", type=click.IntRange(1, (1 << 62) - 1))
+@_reason_option
+@wait_option
+@_yes_option
+@with_client
+def rollback(
+    client: Client, step: int, reason: str, wait_s: float, yes: bool, as_json: bool
+) -> None:
+    """Restart the whole job from the checkpoint of STEP, which `status` lists.
+
+    Every checkpoint that is in the folder now stays there, until you delete it.
+    """
+    found = client.status()
+    ranks = words.count(found.ranks, "rank")
+    _confirm(f"This restarts {ranks}, now at step {found.step:,}, from step {step:,}.", yes)
+    _follow(client, _act(client, as_json, "rollback", step=step, reason=reason), wait_s, _trains)
 
 
 @click.command()

@@ -63,6 +63,8 @@ def _job_facts(found: Status) -> Iterable[tuple[str, str]]:
         else "no known checkpoint"
     )
     yield "Progress", f"{step}{saved}, epoch {found.epoch}, view {found.view}"
+    if earlier := [f"{step:,}" for step in found.checkpoints if step != found.checkpoint_step]:
+        yield "Also kept", f"steps {'; '.join(earlier[:8])}{'; ...' * (len(earlier) > 8)}"
     if found.progress_age_s is not None:
         what = "a step finished" if found.step else "a rank moved"
         yield "Latest", f"{what} {words.seconds(found.progress_age_s)} ago"

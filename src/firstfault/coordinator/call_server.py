@@ -26,7 +26,7 @@ class _Waiter(msgspec.Struct):
 
 def _needs_hosts(call: calls.Call) -> bool:
     """Whether its record depends on which hosts and spares are heard."""
-    placing = records.Begin | records.Evict | records.FullRestart
+    placing = records.Begin | records.Evict | records.FullRestart | records.Resize
     return isinstance(call, calls.Submit) and isinstance(call.request, placing)
 
 

@@ -21,6 +21,12 @@ class Topology:
         self.shards = self.width * job.pp
         self._replica_major = job.layout == "replica_major"
 
+    def grow(self, dp: int) -> None:
+        """In place, for a rank that lives through a resize. No rank's number changes."""
+        if dp > self.job.dp:
+            self.job = self.job.grown(dp)
+            vars(self).pop("_block_of", None)
+
     def rank(self, replica: int, shard: int) -> int:
         if self._replica_major:
             return replica * self.shards + shard

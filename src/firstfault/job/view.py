@@ -5,6 +5,7 @@ from msgspec import Struct
 from firstfault.job.spec import Job
 
 MASTER_PORTS = 8  # on which an unchanged script's lives meet, in turn
+MAX_KEPT = 100  # checkpoints that a heartbeat lists
 PORT_TAKEN = "the ranks cannot meet on port"  # begins the one refusal that a restart can mend
 
 
@@ -56,6 +57,10 @@ class View(Struct, frozen=True, kw_only=True, omit_defaults=True):
     halted: tuple[str, ...] = ()  # holders that end their ranks, to be tested before a held plan
     command: str = ""  # the digest of the ranks' command line, if `start` was given one
     leaving: tuple[int, ...] = ()  # replicas that are to give up their seats; none in a `regroup`
+    # Only a `regroup` changes these two, and both are 0 until the job is resized.
+    size: int = 0  # its seats. Replicas beyond those and the standbys are retired, and `parked`
+    span: int = 0  # the most replicas that it has had, which is the `dp` that `Job.grown` takes
+    rollback: int = 0  # the epoch of this job's latest. Nothing that was saved before it is pruned
 
     def accepts(self, job: Job, code: str, command: str) -> bool:
         """Whether a host with these digests would run what the job is to run."""
@@ -72,7 +77,8 @@ class View(Struct, frozen=True, kw_only=True, omit_defaults=True):
         return self.generations.get(replica, self.lineage)
 
     def holder(self, job: Job, place: int) -> str:
-        return self.moved.get(place, job.hosts[place])
+        """A place that a later resize adds has none."""
+        return self.moved.get(place, job.hosts[place] if place < len(job.hosts) else "")
 
     def places(self, job: Job) -> dict[str, int]:
         """Each holder's place."""

@@ -224,7 +224,9 @@ class Reach:
         since_s = min((self._asleep_since_s.get(host, inf) for host in silent), default=inf)
         lapsed = chain(silent, filter(trains, self._late.woken_since(since_s)))
         self._is_lone = bool(silent) and all(state.replicas_on([h]) <= absent for h in lapsed)
-        self.is_covered = self._is_lone and len(state.replicas.holders - absent) >= state.job.seats
+        self.is_covered = self._is_lone and len(state.replicas.holders - absent) >= (
+            state.view.size or state.job.seats
+        )
 
     def apart(self) -> set[str]:
         return set(self._keeping_apart())

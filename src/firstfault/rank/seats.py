@@ -37,8 +37,8 @@ def after(
 ) -> Seated:
     """Once `members` have decided a step. The `unproven`, such as joiners, are seated last."""
     kept = set(seated).intersection(members).difference(leaving)
-    if len(kept) == job.seats:
-        return seated
+    if len(kept) >= job.seats:  # it is more only after a resize
+        return seated if len(seated) == job.seats else tuple(sorted(kept)[: job.seats])
     waiting = sorted(set(members) - kept, key=lambda r: (r in leaving, r in unproven, r))
     return tuple(sorted([*kept, *waiting[: job.seats - len(kept)]]))
 

@@ -21,6 +21,7 @@ closings, sanctions             how a verdict closes, and what that means for it
 fatal_records                   those that get no verdict
 returns, witnesses              how a host that was replaced comes back to the pool
 evictions, moves                those that wait, so as to roll nothing back, or to lose no batch
+resizing, rollbacks             another number of replicas; an earlier checkpoint
 sit_out                         going on without a replica, and taking it back
 laggards                        hosts that stay slow, or keep dropping out
 wrong_numbers                   replicas that have lost comparisons with their twins

@@ -41,11 +41,11 @@ def patience_s(state: JobState) -> float:
 class Moves:
     def __init__(self, state: JobState, roster: Roster) -> None:
         self._state, self._roster = state, roster
-        self._turn = -1, 0.0  # the latest plan's slot, and since when a move has waited after it
+        self._turn = 0, 0.0  # how many hosts wait, and since when none of them has moved
 
     def called_off(self) -> Leave | None:
         """For when no host waits to move, as after a `release`."""
-        self._turn = -1, 0.0
+        self._turn = 0, 0.0
         return Leave(()) if self._state.view.leaving else None
 
     def next_step(
@@ -53,8 +53,8 @@ class Moves:
     ) -> Plan | Leave | Hold | None:
         """None if the next of these hosts cannot go by itself, with the others training on."""
         state, replicas = self._state, self._state.replicas
-        if self._turn[0] != state.planned or self._roster.is_deaf(now_s):
-            self._turn = state.planned, now_s
+        is_new = not 0 < self._turn[0] <= len(hosts) or self._roster.is_deaf(now_s)
+        self._turn = len(hosts), now_s if is_new else self._turn[1]
         host = min(hosts, key=self._order)
         plan = Planner(state, supply, {}).for_eviction([host], state.aside[host].reason)
         if not isinstance(plan, Plan) or plan.scope == "full":
@@ -67,7 +67,7 @@ class Moves:
             return plan
         if replicas.that_are(*BEFORE_A_STEP).intersection(plan.replicas):
             return Hold(f"replica {plan.replicas[0]} may be about to take a seat")
-        if len(replicas.that_are(State.TRAINING).difference(plan.replicas)) < state.job.seats:
+        if len(replicas.that_are(State.TRAINING).difference(plan.replicas)) < state.sized.seats:
             coming = replicas.that_are(*_ON_THEIR_WAY).difference(plan.replicas)
             return Hold(f"replica {min(coming)} has yet to join as a standby") if coming else plan
         if state.view.leaving != plan.replicas:

@@ -53,6 +53,12 @@ class Placement:
                 self.moves.update({place: "" for place in gaps if self.holder(place)})
                 self.parked.update(block)
 
+    def retire(self, replicas: Collection[int], first: int) -> None:
+        """Vacates the places that serve no replica below the `first` that is retired."""
+        self.parked.update(replicas)
+        unused = (place for place in self.holders if min(self.topology.replicas_at(place)) >= first)
+        self.moves.update({place: "" for place in unused if self.holder(place)})
+
     def _blocks(self, replicas: Iterable[int]) -> list[tuple[int, ...]]:
         return self.topology.blocks(replicas)
 

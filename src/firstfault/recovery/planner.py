@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from firstfault.attribution.verdict import Finding, Trouble, Verdict
 from firstfault.job import hostlist
+from firstfault.job.topology import Topology
 from firstfault.observe.supply import Supply
 from firstfault.pool.standing import cleared_by
 from firstfault.records import ASKED_FOR, Closing, Escalation, Plan, Suspect, Trigger
@@ -175,6 +176,20 @@ class Planner:
             moves={place: host for place, host in placement.moves.items() if place in needed},
         )
 
+    def for_resize(self, size: int) -> Plan:
+        """Added replicas start on spares. The highest retire, and their hosts go to the pool."""
+        before, after = self._state.sized, self._job.at_size(size)
+        self._job = self._job.grown(after.dp)
+        self._topology = Topology(self._job)
+        replicas = set(range(*sorted((before.dp, after.dp))))
+        placement = self._placement(replicas)
+        if after.dp > before.dp:
+            placement.fill(replicas)
+        else:
+            placement.retire(replicas, after.dp)
+        reason = f"an operator resizes the job from {before.seats} to {size} replicas"
+        return replace(self._plan(placement, replicas, "resize", reason), size=size)
+
     def _restart(
         self, trigger: Trigger, reason: str, dead: Set[int] = _NONE, given_up: Set[int] = _NONE
     ) -> Plan | Hold | None:
@@ -248,7 +263,7 @@ class Planner:
         return {self._topology.replica(each.failure.rank) for each in findings if each.failure}
 
     def _escalation(self, replicas: set[int]) -> Escalation | None:
-        if not self._job.elastic or len(replicas) == self._job.dp:
+        if not self._job.elastic or len(replicas) == self._state.sized.dp:
             return "closure_is_whole_job"
         if not self._state.replicas.holders - replicas:
             return "no_live_holder"
@@ -273,7 +288,7 @@ class Planner:
         return {plan.moves.get(place, self._view.holder(self._job, place)) for place in places}
 
     def _restart_all(self, trigger: Trigger, escalation: Escalation, reason: str) -> Plan | Hold:
-        job = self._job
+        job = self._state.sized
         replicas = set(range(job.dp))
         needed = job.min_replicas if job.elastic else job.dp
         barred = self._barred | outvoted(self._state)

@@ -2,10 +2,10 @@
 
     loading ───────────────┐
     starting ──► joining ──┴─► training ──► out ──► returning ──► training
-    parked, stopped             └─► finished
+    parked, stopped, retired    └─► finished
 
-A plan takes a replica from any state to `loading`, `starting`, `parked` or `stopped`. That its
-ranks are ready is no state, since only heartbeats tell of it. It is what an admission waits for.
+A plan takes a replica from any state to `loading`, `starting`, `parked`, `stopped` or `retired`.
+That its ranks are ready is no state, since only heartbeats tell of it. An admission waits for it.
 The view's `healing` and `parked`, and every set of replicas below, follow from these states.
 """
 
@@ -29,6 +29,7 @@ class State(StrEnum):
     FINISHED = auto()  # every script of its has run to its end. It stays in the view
     PARKED = auto()  # has no processes, for want of a host
     STOPPED = auto()  # has none, until an operator's `resume`
+    RETIRED = auto()  # has none, since a resize has left the job with fewer replicas
 
 
 class Move(StrEnum):
@@ -37,6 +38,7 @@ class Move(StrEnum):
     PARK = auto()
     STOP = auto()
     RESUME = auto()
+    RETIRE = auto()
     SIT_OUT = auto()
     ADMIT = auto()
     STEP = auto()  # it has trained with the others
@@ -53,6 +55,7 @@ MOVES: dict[Move, dict[State, State]] = {
     Move.RESTART: dict.fromkeys(State, State.STARTING),
     Move.PARK: dict.fromkeys(State, State.PARKED),
     Move.STOP: dict.fromkeys(State, State.STOPPED),
+    Move.RETIRE: dict.fromkeys(State, State.RETIRED),
     Move.RESUME: {State.STOPPED: State.PARKED},
     Move.SIT_OUT: dict.fromkeys(IN_VIEW, State.OUT),
     Move.ADMIT: {State.STARTING: State.JOINING, State.OUT: State.RETURNING},
@@ -132,7 +135,9 @@ class Replicas:
             replica.failed_starts = 0
         self._sum_up()
 
-    def carry_out(self, plan: Plan, view: View, step: int) -> None:
+    def carry_out(self, plan: Plan, view: View, step: int, wanted: int) -> None:
+        """The replicas from `wanted` on are retired."""
+        self._all |= {number: Replica() for number in range(len(self._all), wanted)}
         is_full = plan.scope == "full"
         is_retry, has_failed = plan.trigger == "stalled_healing", plan.trigger == "failure"
         self._depart(plan.replicas, view, step)
@@ -147,6 +152,8 @@ class Replicas:
                 now.failed_starts = was.failed_starts + is_in_vain
         self._move(Move.PARK, plan.parked)
         self._move(Move.STOP, set(plan.parked).difference(plan.vacant) if plan.stopped else ())
+        for retired in self._move(Move.RETIRE, range(wanted, len(self._all))).values():
+            retired.departure = None
         self._sum_up()
 
     def _depart(self, numbers: Iterable[int], view: View, step: int) -> None:
@@ -165,11 +172,12 @@ class Replicas:
         everyone = self._all.items()
         proven = self.that_are(State.TRAINING, State.FINISHED)
         self.holders = proven | self.that_are(State.LOADING)  # of the job's state
-        self.unproven = frozenset(self._all) - proven
+        self.retired = self.that_are(State.RETIRED)
+        self.unproven = frozenset(self._all) - proven - self.retired
         self.has_finishes = any(each.finishes for _, each in everyone)
         self.untrained = frozenset(number for number, each in everyone if not each.has_trained)
         self.stopped = self.that_are(State.STOPPED)
         self.healing = tuple(sorted(self.that_are(State.STARTING, State.OUT)))
-        self.parked = tuple(sorted(self.that_are(State.PARKED, State.STOPPED)))
+        self.parked = tuple(sorted(self.that_are(State.PARKED, State.STOPPED, State.RETIRED)))
         self.sitting = {number: each.sat_out for number, each in everyone if each.sat_out}
         self.departures = {number: each.departure for number, each in everyone if each.departure}

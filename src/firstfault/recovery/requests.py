@@ -10,6 +10,7 @@ from firstfault.job.hostlist import MAX_HOSTS, brief
 from firstfault.job.view import Checkpoint
 from firstfault.observe.roster import Roster
 from firstfault.records import Record, Request
+from firstfault.recovery import resizing, rollbacks
 from firstfault.recovery.ending import stopped
 from firstfault.recovery.evictions import (
     is_worth_a_wait,
@@ -45,7 +46,7 @@ def resolve(
                 raise Refused("a job is running; run `firstfault stop` first")
             _require_command(request, roster, now_s)
             begin = _unless_held(upkeep.begin(request.job, _inherited(request, state), now_s))
-            return replace(begin, fresh=request.fresh, command=request.command)
+            return replace(begin, fresh=request.fresh, command=request.command, size=request.size)
         case records.AddSpares():
             _require_job(state, running=False)
             _refuse("the job already has", (h for h in request.hosts if h in state.known))
@@ -95,6 +96,13 @@ def resolve(
             if waits or not holders or is_worth_a_wait(state, roster, plan, holders, now_s):
                 plan = None
             return records.Evict(request.hosts, reason, _unless_held(plan))
+        case records.Resize():
+            _acting(state, planner, False)
+            if why := resizing.why_not(request.size, state, roster, now_s):
+                raise Refused(why)
+        case records.FullRestart(step=step) if step:
+            plan = _acting(state, planner, True).for_operator(request.reason)
+            return records.Replan(_unless_held(rollbacks.to(step, plan, state, roster)))
         case records.FullRestart():
             plan = _acting(state, planner, True).for_operator(request.reason)
             return records.Replan(_unless_held(plan))

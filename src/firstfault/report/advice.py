@@ -48,6 +48,7 @@ CAUSES = {
     "failure": "restart",
     "refill": "parked replica refilled",
     "eviction": "eviction",
+    "resize": "resize",
     "stalled_healing": "rejoin stalled",
     "operator": "operator's restart",
     "script": "restart that the script needed",

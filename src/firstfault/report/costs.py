@@ -205,7 +205,7 @@ class Costs:
         return is_same and not self._paying
 
     def _count(self, pace: Pace, charges: list[Charge], rejoined: set[int]) -> None:
-        last, job = self._pace, self._state.job
+        last, job = self._pace, self._state.sized
         if last is None or not self._is_later(pace):
             return
         gained, step_s = pace.step - last.step, self._usual_s(pace)
@@ -297,7 +297,7 @@ class Costs:
             unclaimed = set(plan.replicas).difference(*(charge.replicas for charge in self.open))
             if unclaimed and state.running:
                 found = found or [self._open(plan.trigger, entry.wall_ns, [])]
-                found[0].replicas |= unclaimed
+                found[0].replicas |= set() if plan.size else unclaimed  # which no step has lost
         return found
 
     def _take_over_replicas(self, plan: records.Plan) -> None:

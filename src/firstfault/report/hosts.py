@@ -207,7 +207,7 @@ def layout(state: JobState) -> Layout:
     if not state.begun:
         return Layout(0, (), (), (), str(state.ledger))
     topology = state.topology
-    places = tuple(tuple(topology.places_of(replica)) for replica in range(state.job.dp))
+    places = tuple(tuple(topology.places_of(replica)) for replica in range(state.sized.dp))
     stages = tuple(
         words.numbers(
             topology.stage(r) for r in topology.ranks_at(place) if topology.replica(r) == 0
@@ -224,4 +224,4 @@ def grid(state: JobState, live: Live | None) -> Grid:
         if host in state.places:
             marks.setdefault(what, []).append(host)
     moved = {at: host for at, host in state.view.moved.items() if host != state.job.hosts[at]}
-    return Grid(state.begun, moved, marks, str(state.ledger))
+    return Grid(state.begun, moved, marks, str(state.ledger), state.sized.dp * bool(state.begun))

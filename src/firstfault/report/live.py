@@ -34,3 +34,4 @@ class Live(Struct, frozen=True, kw_only=True):
     mismatched: tuple[str, ...] = ()  # holders that would run other code than the job does
     behind_s: float = 0.0  # for how long what hosts have sent may have been waiting to be read
     sums_through_host: bool = False  # gradients on GPUs cross replicas without NCCL
+    kept: tuple[int, ...] = ()  # the steps that a rollback may name, the latest first

@@ -140,6 +140,7 @@ class Status(Struct, frozen=True, kw_only=True):
     step: int
     progress_age_s: float | None = None  # since that step or, with no steps, since a rank moved
     checkpoint_step: int | None  # of the checkpoint that a full restart would load
+    checkpoints: tuple[int, ...] = ()  # the steps that a rollback may name, the latest first
     ranks: int
     hosts: int
     replicas: int  # the standbys too
@@ -147,6 +148,7 @@ class Status(Struct, frozen=True, kw_only=True):
     standby: int = 0  # how many the job was given
     standbys_left: int = 0  # how many more replicas can leave with steps still at full strength
     standing_by: tuple[int, ...] = ()  # the replicas that train with no seat
+    wanted_replicas: int = 0  # the standbys too, while a resize waits for its plan
     healing: tuple[int, ...]
     parked: tuple[int, ...]
     paused: bool
@@ -314,6 +316,7 @@ class Grid(Struct, frozen=True):
     moved: dict[int, str]
     marks: dict[str, list[str]]  # what hosts are doing -> those hosts, unless they train
     ledger: str = ""
+    replicas: int = 0  # if the layout has another number, the job has been resized since
 
 
 class EventQuery(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -373,6 +376,8 @@ class Action(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     fresh: bool = False  # for `start`: from step 0 instead of the latest checkpoint
     # For `start`: the digest of the command that every agent must have, if it matters.
     command: Annotated[str, Meta(max_length=64)] = ""
+    replicas: Annotated[int, Meta(ge=0, le=1 << 21)] = 0  # for `resize`, less the standbys
+    step: Annotated[int, Meta(ge=0, lt=1 << 62)] = 0  # for `rollback`
     absent_lost: bool = False  # for `recover`: give up what only the absent coordinators hold
 
 

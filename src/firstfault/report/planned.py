@@ -9,6 +9,8 @@ from firstfault.report.models import Status
 
 def headline(state: JobState) -> str:
     """What follows the sentence on the job's condition."""
+    if state.is_resizing:
+        return f" It is about to be resized to {words.count(state.wanted_size, 'replica')}."
     if not ((hosts := waiting_hosts(state)) and state.job.standby and are_sound(state, hosts)):
         return ""
     leaving = state.view.leaving

@@ -13,7 +13,7 @@ from firstfault.report.live import Live
 
 def left(state: JobState) -> int:
     """How many more replicas hold the state than a step needs."""
-    return max(0, len(state.replicas.holders) - state.job.seats) if state.running else 0
+    return max(0, len(state.replicas.holders) - state.sized.seats) if state.running else 0
 
 
 def unseated(state: JobState, live: Live | None) -> tuple[int, ...]:

@@ -35,7 +35,7 @@ def status(
 ) -> Status:
     """`live` and `quorum` are None for a data directory, which shows only the ledger."""
     state = history.state
-    job, view = state.job, state.view
+    job, view = state.sized, state.view
     condition = _condition(state, live)
     training = len(state.replicas.holders) if condition in UNDER_WAY else 0
     last = state.incidents[-1] if state.incidents else None
@@ -56,15 +56,17 @@ def status(
         step=live.step if live else 0,
         progress_age_s=age_s,
         checkpoint_step=state.checkpoint.step if state.checkpoint else None,
+        checkpoints=live.kept if live else (),
         ranks=job.ranks if state.begun else 0,
-        hosts=len(job.hosts),
+        hosts=-(-job.ranks // job.ranks_per_host) if view.size else len(job.hosts),
         replicas=job.dp if state.begun else 0,
         training=training,
         standby=job.standby,
         standbys_left=standbys.left(state),
         standing_by=standbys.unseated(state, live),
         healing=view.healing,
-        parked=view.parked,
+        parked=_parked(state),
+        wanted_replicas=state.job.at_size(state.wanted_size).dp if state.is_resizing else 0,
         paused=state.paused,
         observe_only=job.policy.observe_only,
         elastic=job.elastic,
@@ -127,7 +129,11 @@ def _condition(state: JobState, live: Live | None) -> Condition:
         return "starting"
     if live and live.quiet_s:
         return "quiet"
-    return "degraded" if state.view.healing or state.view.parked or _joining(state) else "training"
+    return "degraded" if state.view.healing or _parked(state) or _joining(state) else "training"
+
+
+def _parked(state: JobState) -> tuple[int, ...]:
+    return tuple(each for each in state.view.parked if each not in state.replicas.retired)
 
 
 def _is_moving(state: JobState, live: Live | None) -> bool | None:
@@ -160,7 +166,7 @@ def _unheard_s(state: JobState, live: Live) -> float:
 def _headline(
     state: JobState, live: Live | None, condition: Condition, training: int, age_s: float
 ) -> str:
-    job, view = state.job, state.view
+    job, view = state.sized, state.view
     match condition:
         case "waiting":
             return "No job has begun."

@@ -128,10 +128,12 @@ def plan_line(plan: Plan, follows_its_reason: bool = False) -> str:
         acts = [f"full restart{start} ({plan.escalation if follows_its_reason else why})"]
     else:
         started = [replica for replica in plan.replicas if replica not in plan.parked]
-        acts = [f"restart {replicas(started)}"] if started else []
+        acts = [f"{'add' if plan.size else 'restart'} {replicas(started)}"] if started else []
     if arrivals := [host for host in plan.moves.values() if host]:
         acts.append(f"bring in {hostlist.brief(arrivals)}")
-    if plan.parked:
+    if plan.size and plan.parked == plan.replicas and not arrivals:
+        acts.append(f"go on without {replicas(plan.parked)}")
+    elif plan.parked:
         until = "an operator resumes it" if plan.stopped else "a spare arrives"
         acts.append(f"park {replicas(plan.parked)} until {until}")
     return f"epoch {plan.epoch}: {', '.join(acts)}"

@@ -154,6 +154,18 @@ class Maintenance(_Fault):
     kind: Literal["maintenance"]
 
 
+class Resize(_Fault):
+    kind: Literal["resize"]
+    target: list[str] = Field(default=[], max_length=0)
+    replicas: int = Field(ge=1)
+
+
+class Rollback(_Fault):
+    kind: Literal["rollback"]
+    target: list[str] = Field(default=[], max_length=0)
+    step: int = Field(ge=1)
+
+
 class MgmtPartition(_Fault):
     kind: Literal["mgmt_partition"]
 
@@ -231,8 +243,8 @@ _AnyFault = (
     GpuFatal | GpuHang | RankCrash | CollectiveMismatch | HostCrash | HostFreeze | Straggler
     | NicDown | PathBlackhole | SwitchDown | MgmtPartition | ReporterCrash | TelemetryLag
     | ClockStep | BenignError | LogFlood | CommonCause | StaleRejoin | StorageWait
-    | WrongNumbers | BadBatch | CoordCrash | CoordStall | CoordPartition | Maintenance
-    | SlowLink
+    | WrongNumbers | BadBatch | CoordCrash | CoordStall | CoordPartition | Maintenance | Resize
+    | Rollback | SlowLink
 )  # fmt: skip
 KINDS: dict[str, type[Table]] = {
     get_args(table.model_fields["kind"].annotation)[0]: table for table in get_args(_AnyFault)

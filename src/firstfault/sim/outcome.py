@@ -147,7 +147,7 @@ def conclude(scenario: Scenario, history: seen.History) -> Outcome:
         plans=_plans(run),
         restarts=run.restarts,
         steps_at_s=[_round(step.at_s) for step in run.steps],
-        step_members=[run.strength(step.members) for step in run.steps],
+        step_members=[run.strength(step.members, step) for step in run.steps],
         step_batches=[run.batches_in(step) for step in run.steps],
         cost=_cost(run, lag),
         events=Events(run.offered, run.acknowledged_events, count(run.lost)),

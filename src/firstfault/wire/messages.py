@@ -148,6 +148,8 @@ class Heartbeat(Struct, frozen=True, array_like=True, gc=False, tag="heartbeat")
     standing_by: tuple[int, ...] = ()  # those of its replicas that have no seat
     still: int = 0  # as `calm`, if some of its ranks are late or stalled and nothing else is amiss
     sums_through_host: bool = False  # as in `Progress`
+    by_batch: bool = False  # as in `Progress`
+    kept: tuple[int, ...] = ()  # as in `Progress`
 
 
 class PackedJob(Struct, frozen=True, array_like=True):

@@ -436,6 +436,8 @@ class Agent:
             if orders.job is None:
                 return False  # the next heartbeat tells the sender that the job is needed
             self._set_job(orders.job.unpack())
+        if self._job and self._job.dp < orders.view.span:
+            self._set_job(self._job.grown(orders.view.span))
         released, is_first = self.is_released_by(orders), self._recorder.slot == 0
         if any(p.generation < orders.view.generation(p.replica) for p in self._supervisor.current):
             self._reporter.record_last_positions(self._view.epoch, now)

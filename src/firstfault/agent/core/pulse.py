@@ -141,6 +141,8 @@ class Pulse:
             epoch=self._recorder.epoch,
             sums_through_host=any(at.sums_through_host for at in current),
             keeps_batch=any(at.keeps_batch for at in current),
+            kept=max([at.kept for at in current], default=()),
+            by_batch=any(at.by_batch for at in current),
             standing_by=tuple(sorted(standing_by)),
         )
         return [Broadcast(self._recorder.coordinators, self._numbered_if_calm(heartbeat))]

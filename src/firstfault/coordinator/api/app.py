@@ -27,7 +27,7 @@ MAX_WAIT_S = 60
 
 Verb = Literal[
     "start", "stop", "pause", "resume", "evict", "release", "spares", "remove-spares", "restart",
-    "diagnose",
+    "diagnose", "resize", "rollback",
 ]  # fmt: skip
 
 _STATUS_CODES: dict[type[Exception], int] = {
@@ -132,7 +132,7 @@ def _job_routes(app: APIRouter, service: Service, schemas: Schemas) -> None:
 
     @app.get("/v1/layout", **schemas.route(models.Layout))
     async def layout() -> Response:
-        """Each replica's places. It changes only when a job begins."""
+        """Each replica's places. It changes only when a job begins or is resized."""
         return reply(hosts.layout(service.state))
 
     @app.get("/v1/grid", **schemas.route(models.Grid))

@@ -302,8 +302,12 @@ def _request(verb: str, action: Action, state: JobState, in_file: Job | None) ->
         raise ValueError(f"`{verb}` {'takes no' if hosts else 'needs'} hosts")
     if verb == "restart" and not action.reason.strip():
         raise ValueError("a full restart needs a reason")
+    if bool(action.replicas) != (verb == "resize"):
+        raise ValueError(f"`{verb}` {'takes no' if action.replicas else 'needs'} replicas")
+    if bool(action.step) != (verb == "rollback"):
+        raise ValueError(f"`{verb}` {'takes no' if action.step else 'needs a'} step")
     if verb == "start":
-        last = state.job if state.begun else in_file if state.ended else None
+        last = state.first_job if state.begun else in_file if state.ended else None
         if action.job is not None:
             job = state.with_added_spares(_checked(action.job))
         elif last:
@@ -315,7 +319,8 @@ def _request(verb: str, action: Action, state: JobState, in_file: Job | None) ->
         except hostlist.HostlistError as error:
             raise ValueError(f"the job has too many hosts or spares: {error}") from error
         restore = None if action.fresh else state.checkpoint
-        return records.Begin(job, restore, fresh=action.fresh, command=action.command)
+        size = state.wanted_size if action.job is None else 0
+        return records.Begin(job, restore, fresh=action.fresh, command=action.command, size=size)
     requests: dict[str, records.Request] = {
         "stop": records.StopJob(action.now, action.failure),
         "pause": records.Pause(action.reason),
@@ -325,6 +330,10 @@ def _request(verb: str, action: Action, state: JobState, in_file: Job | None) ->
         "diagnose": records.QueueDiagnosis(hosts, action.reason),
         "spares": records.AddSpares(hosts),
         "remove-spares": records.RemoveSpares(hosts),
+        "resize": records.Resize(action.replicas, action.reason),
+        "rollback": records.FullRestart(
+            ": ".join(filter(None, [f"back to step {action.step}", action.reason])), action.step
+        ),
         "restart": records.FullRestart(action.reason),
     }
     return requests[verb]

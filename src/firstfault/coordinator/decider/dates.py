@@ -51,7 +51,8 @@ class Dates:
 def ended_by(plan: records.Plan, state: JobState, before: View) -> list[str]:
     """The hosts whose ranks it ends."""
     return [
-        before.holder(state.job, place)
+        host
         for place in places_of(state.topology, plan.replicas)
         if any(replica not in before.parked for replica in state.topology.replicas_at(place))
+        if (host := before.holder(state.job, place))  # a place that a resize adds had none
     ]

@@ -73,6 +73,7 @@ class Driver:
     def __init__(
         self, topology: Topology, sender: Sender, view: View, host: str, checkpoint_steps: int
     ) -> None:
+        topology.grow(view.span)
         self.topology, self.sender, self._host = topology, sender, host
         self.replica, self._checkpoint_steps = topology.replica(sender.rank), checkpoint_steps
         self.fence = Fence(topology, view)
@@ -370,6 +371,7 @@ class Driver:
         if view.number <= self.latest.number:
             return
         self.latest, out = view, self._exchange.effects
+        self.topology.grow(view.span)
         self.fence.learn(view)
         out.append(effects.Learned(view))
         if self.phase == "ended":

@@ -15,6 +15,7 @@ class Sum(NamedTuple):
     joined: tuple[int, ...]  # those of them that copied the state for this step
     flags: int = 0  # this rank's own
     leaving: tuple[int, ...] = ()  # as that view has it
+    size: int = 0  # likewise
 
 
 class State:

@@ -10,19 +10,23 @@ from firstfault.sim.history import Extra
 
 
 def only_the_step_in_flight_suffers(run: Run) -> Iterator[str]:
-    seats, everyone = run.job.seats, tuple(range(run.job.dp))
     before = {(step.lineage, step.step + 1): step for step in run.steps}
     longer = {(extra.lineage, extra.step) for extra in run.history.of(Extra)}
     for step in run.steps:
         last = before.get(key := (step.lineage, step.step))
-        had = last.members if last else everyone
+        job = run.sized(last or step)
+        seats, had = job.seats, last.members if last else tuple(range(job.dp))
         lost = len(set(had).difference(step.members))
         if run.global_batches:
-            if key in longer and len(had) >= seats and not (lost or _regrouped(run, last, step)):
+            if (
+                key in longer
+                and min(len(had), seats) >= run.job.seats
+                and not (lost or _regrouped(run, last, step))
+            ):
                 yield f"step {step.step} gave a replica more to do, though none was lost in it"
         elif len(set(step.batches)) < len(step.batches) or len(step.batches) > seats:
             yield f"step {step.step} trained a batch twice, or more than {seats}"
-        elif len(step.batches) < (due := run.strength(had) - lost):
+        elif len(step.batches) < (due := min(len(had), seats) - lost):
             yield f"step {step.step} trained {len(step.batches)} batches, where {due} were due"
 
 

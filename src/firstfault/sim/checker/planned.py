@@ -19,6 +19,14 @@ def evicted(run: Run, by: Decision) -> tuple[str, ...]:
     return tuple(sorted(hosts))
 
 
+def resized(run: Run, made: Decision, plan: records.Plan) -> set[int]:
+    """The replicas that it adds or removes, if an operator has last asked for that size."""
+    earlier = (each.record for each in run.decisions[: made.slot])
+    asked = [each.size for each in earlier if isinstance(each, records.Resize)]
+    sizes = (run.job.at_size(size).dp for size in (made.before.size, plan.size))
+    return set(range(*sorted(sizes))) if asked[-1:] == [plan.size] else set()
+
+
 def a_covered_move_loses_nothing(run: Run) -> Iterator[str]:
     """Until a host has a fault, or a move lacks the spares or the standbys that it needs."""
     faulty = (hit for hit in run.faults.values() if not _is_harmless(hit.fault))
@@ -37,6 +45,16 @@ def a_covered_move_loses_nothing(run: Run) -> Iterator[str]:
             yield f"step {step.step} gave a replica more to do, though a standby was there"
         elif not run.global_batches and len(step.batches) < run.job.seats:
             yield f"step {step.step} lacks a batch, though a standby was there"
+
+
+def no_fault_undoes_a_rollback(run: Run) -> Iterator[str]:
+    """No later restart loads what the job had saved between the rollback's step and itself."""
+    back: records.Plan | None = None
+    for _, plan in run.plans:
+        loads_older = back and plan.restore and plan.restore.lineage < back.epoch
+        if back and loads_older and not plan.is_rollback and plan.restore != back.restore:
+            yield f"epoch {plan.epoch} loads {plan.restore}, which epoch {back.epoch} had given up"
+        back = plan if plan.is_rollback else back
 
 
 def _is_harmless(fault: faults.Fault) -> bool:

@@ -7,7 +7,7 @@ from zlib import crc32
 
 from firstfault import records
 from firstfault.sim import faults
-from firstfault.sim.checker.planned import evicted
+from firstfault.sim.checker.planned import evicted, resized
 from firstfault.sim.checker.run import Decision, Judgement, Run
 from firstfault.sim.checker.verdicts import served
 from firstfault.sim.history import Accepted, Chosen, Exited, Started
@@ -54,6 +54,8 @@ def only_dependents_are_touched(run: Run) -> Iterator[str]:
             roots |= _dead(run, made)  # an error with no root restarts what it has killed
         if isinstance(made.record, records.Evict):
             roots |= served(run, made.before, made.record.hosts)
+        if plan.size:
+            roots |= resized(run, made, plan)
         if plan.trigger == "eviction":
             roots |= served(run, made.before, evicted(run, made))
         roots.update(made.before.parked)
@@ -73,7 +75,7 @@ def only_dependents_are_touched(run: Run) -> Iterator[str]:
 
 def no_survivor_restarts(run: Run) -> Iterator[str]:
     ordered = {plan.epoch: set(plan.replicas) for _, plan in run.plans}
-    ordered[0] = set(range(run.job.dp))
+    ordered[0] = set(range(run.job.dp - run.job.added))
     starts: Counter[tuple[int, int]] = Counter()
     for started in run.history.of(Started):
         generation = started.generation

@@ -3,6 +3,7 @@
 Every time here is on the scenario's clock: seconds since the first committed step.
 """
 
+import dataclasses
 import math
 from bisect import bisect_right
 from collections import defaultdict
@@ -11,10 +12,13 @@ from dataclasses import dataclass
 from functools import cached_property
 from itertools import accumulate
 
+from msgspec.structs import replace
+
 from firstfault import records
 from firstfault.attribution import bundle
 from firstfault.attribution.verdict import Verdict
 from firstfault.evidence.events import Event
+from firstfault.job.spec import Job
 from firstfault.job.topology import Topology
 from firstfault.job.view import View
 from firstfault.recovery.state import JobState
@@ -107,6 +111,24 @@ class Run:
         self._places: dict[tuple[tuple[int, str], ...], dict[str, int]] = {}
         self.unfoldable = ""  # why the records after `decisions` make no sense, if they do not
         self._fold()
+        if self.view.span > self.job.dp:
+            self._grow(self.view.span)
+
+    def _grow(self, span: int) -> None:
+        """The job has all its replicas from the start, and each is parked until it is added."""
+
+        def widened(view: View) -> View:
+            return replace(view, parked=(*view.parked, *range(view.span or self.job.dp, span)))
+
+        self.views = {number: widened(view) for number, view in self.views.items()}
+        self.decisions = [dataclasses.replace(d, before=widened(d.before)) for d in self.decisions]
+        self.topology.grow(span)
+        self.job = self.topology.job
+
+    def sized(self, step: Step | None) -> Job:
+        """As that step's view had it, which is how the next is dealt."""
+        view = self.views.get(step.view) if step else None
+        return self.job.at_size(view.size if view else 0)
 
     def _fold(self) -> None:
         first: dict[int, seen.Chosen] = {}
@@ -238,12 +260,13 @@ class Run:
             return model.reference_global_step(self.job, states, step, self.global_batches)
         return model.reference_step(self.job, states, step, batches)
 
-    def strength(self, members: Sized) -> int:
-        """How many replicas, up to the `dp` that the scenario asks for."""
-        return min(len(members), self.job.seats)
+    def strength(self, members: Sized, step: Step | None = None) -> int:
+        """How many replicas, up to the seats that the job has at that step, or in the end."""
+        seats = (self.sized(step) if step else self.job.at_size(self.view.size)).seats
+        return min(len(members), seats)
 
     def dropped(self, steps: Iterable[Step]) -> int:
-        return sum(self.job.seats - self.strength(step.members) for step in steps)
+        return sum(self.sized(step).seats - self.strength(step.members, step) for step in steps)
 
     def batches_in(self, step: Step) -> int:
         """Or microbatches, if the scenario counts those. Right states are the proof of it."""

@@ -60,7 +60,7 @@ def only_the_stopped_are_dropped(run: Run) -> Iterator[str]:
         for replica in sorted(_withdrawn_in_vain(run, made)):
             yield f"replica {replica} was withdrawn at {made.at_s:.1f} s, though it had not stopped"
     for made, plan in run.plans:
-        if plan.trigger in ("operator", "eviction"):
+        if plan.trigger in ("operator", "eviction", "resize"):
             continue
         stopped = _stopped(run, made, range(run.job.dp))
         if plan.scope == "full":

@@ -57,11 +57,14 @@ def score(mode: str, label: str, tables: Tables) -> TrialResult:
     found = [text for text in violations(run) if not text.startswith(("triggers:", "traffic:"))]
     if mode != "brief" and not _training(world):
         found.append("liveness: the job is not training at the end")
-    if mode != "brief":  # its twin would take minutes more
+    # The one's twin would take minutes more, and the other's would refuse what an operator asked.
+    if mode != "brief" and not (run.view.size or run.view.rollback):
         found += [f"harm: {text}" for text in harm_done(run)]
+    if run.state.is_resizing:
+        found.append(f"liveness: the job is still to get {run.state.wanted_size} replicas")
     if staying := waiting_hosts(run.state) if mode == "planned" else ():
         found.append(f"liveness: {staying} still run ranks at the end")
-    if mode in ("standby", "planned") and len(run.final_replicas) < run.job.dp:
+    if mode in ("standby", "planned") and len(run.final_replicas) < run.state.sized.dp:
         found.append(f"liveness: only {len(run.final_replicas)} replicas and standbys at the end")
     found += [f"swap: {text}" for text in swaps_come_in_time(run)]
     found += [f"origin: {text}" for text in late_origins(run)]
@@ -157,14 +160,14 @@ def _settled(world: VirtualWorld) -> bool:
         return False
     if any(world.scenario.fault(name).until and not hit.ended_s for name, hit in fired):
         return False
-    if observer.members < len(state.view.members(world.job)):
+    if observer.members < len(state.view.members(state.job)):
         return False  # a replica that has joined contributes only from its next step
     calm_s = timing.stall_limit_s + world.scenario.timing.step_s
     return observer.disturbed_s < observer.resumed_s < observer.stepped_s - calm_s
 
 
 def _has_done_its_work(world: VirtualWorld) -> bool:
-    return _settled(world) and not waiting_hosts(world.state)
+    return _settled(world) and not (waiting_hosts(world.state) or world.state.is_resizing)
 
 
 def _is_diagnosing(world: VirtualWorld) -> bool:

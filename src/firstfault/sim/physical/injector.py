@@ -19,7 +19,14 @@ from firstfault.evidence.batch import Batch
 from firstfault.job.topology import Topology
 from firstfault.records import Plan, Record, Ruling, plan_of
 from firstfault.sim import targets
-from firstfault.sim.faults import CoordPartition, Fault, Moment, ReporterCrash, Trigger, is_job_wide
+from firstfault.sim.faults import (
+    CoordPartition,
+    Fault,
+    Moment,
+    ReporterCrash,
+    Trigger,
+    is_job_wide,
+)
 from firstfault.sim.scenario import Scenario
 
 AGENT_RESTART_S = 1.0  # how soon a crashed agent is back, if the scenario does not say
@@ -135,10 +142,14 @@ class Injector:
     def plan(self, plan: Plan, now_s: float) -> None:
         self._epoch = plan.epoch
         self._away.update(plan.replicas)
+        self._topology.grow(self._topology.job.at_size(plan.size).dp)
+        self._holders += self._topology.job.hosts[len(self._holders) :]
         for place, host in plan.moves.items():
             self._holders[place] = host
         for name, fired in self.fired.items():
             hit = plan.trigger != "refill" and not fired.replicas.isdisjoint(plan.replicas)
+            asked = "resize" if plan.size else "rollback" if plan.is_rollback else ""
+            hit |= self.scenario.fault(name).kind == asked
             if fired.plan is None and (fired.incident in plan.incidents or hit):
                 fired.plan = plan
                 self._moments["plan", name] = now_s

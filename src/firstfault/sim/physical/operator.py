@@ -37,6 +37,10 @@ def _errand(fault: faults.Fault, change: Change) -> Errand | None:
             return Errand("evict", change, records.Evict(hosts, REASON), {"hosts": hosts})
         case faults.Maintenance(), "end" if hosts:
             return Errand("release", change, records.Release(hosts), {"hosts": hosts})
+        case faults.Resize(replicas=size), "begin":
+            return Errand("resize", change, records.Resize(size, REASON), {"replicas": size})
+        case faults.Rollback(step=step), "begin":
+            return Errand("rollback", change, records.FullRestart(REASON, step), {"step": step})
     return None
 
 

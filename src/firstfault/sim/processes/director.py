@@ -250,5 +250,6 @@ class Director:
         entry = records.decode(value)
         with contextlib.suppress(ValueError):  # the checker will say what is wrong with it
             self._state.apply(entry)
+        self._topology.grow(self._state.view.span)
         self._injector.chosen(entry.record, now_s)
         self._fire()

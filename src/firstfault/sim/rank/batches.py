@@ -34,22 +34,27 @@ class Course(NamedTuple):
 
     members: tuple[int, ...]  # of the last step
     seated: Seated  # empty where seats mean nothing
+    size: int = 0  # as in the last step's view
 
 
 class Batches:
-    def __init__(self, job: Job, replica: int, microbatches: int) -> None:
+    def __init__(self, job: Job, replica: int, microbatches: int, size: int = 0) -> None:
         """`microbatches` is 0 unless the global batch is fixed."""
         job = replace(job, hosts=(), spares=())  # or each look in a cache would hash them all
-        self._job, self._replica = job, replica
-        self.total = microbatches * job.seats
+        self._first_job, self._replica = job, replica
+        self.total, job = microbatches * job.seats, job.at_size(size)
         self.hand = Hand(job, replica, self.total)
         self.is_plain = not (self.total or job.standby)  # each replica has its own batch, always
         seated = seats.first(job) if seats.matter(job, self.total) else ()
-        self.course = Course(_everyone(job.dp), seated)
+        self.course = Course(_everyone(job.dp), seated, size)
         self.share: Share = (replica,)  # what its gradient is of
         self._step, self._is_shadow = 0, False
         self.principal = -1  # of a shadow or a witness, for as long as their shares are the same
         self._lent: dict[int, Share] = {}
+
+    @property
+    def _job(self) -> Job:
+        return self._first_job.at_size(self.course.size)
 
     def dump(self) -> bytes:
         return encode(self.course)
@@ -59,12 +64,13 @@ class Batches:
 
     def open(self, step: int, is_new: bool = False) -> None:
         """A replica with no share repeats another's. So does a new process, as a *witness*."""
-        job, (members, seated), of = self._job, self.course, self._replica
+        job, (members, seated, _), of = self._job, self.course, self._replica
         if seated:
             of = seats.principal(job, seated, of, step)
         elif (is_new or self.total) and of not in members:
             of = members[0]
         if self.total:
+            self.hand.job = job
             self.hand.open(step, self.total, members, seated)
         self.share = self.hand.share_of(of) if self.total else (of,)
         self._step, self._is_shadow = step, of != self._replica
@@ -79,7 +85,9 @@ class Batches:
         self.share, self._is_shadow = () if self.total else (self._replica,), False
 
     def load_of(self, share: Share) -> float:
-        return self.hand.load_of(len(share)) if self.total and share else 1.0
+        """Beside a step of the job's first size."""
+        first = replace(self.hand, job=self._first_job) if self.course.size else self.hand
+        return first.load_of(len(share)) if self.total and share else 1.0
 
     def holds_the_odd_one(self, share: Share) -> bool:
         """The batch of this step that a `bad_batch` fault spoils."""
@@ -100,7 +108,7 @@ class Batches:
 
     def is_compared(self, present: tuple[int, ...]) -> bool:
         """Whether it is a shadow, or a shadow or a witness may have computed the same as it."""
-        members, seated = self.course
+        members, seated, _ = self.course
         if not seated:
             return self._replica == members[0]
         pairs = _shadows(self._job, seated, present, self._step)
@@ -112,12 +120,14 @@ class Batches:
         joined: tuple[int, ...],
         witnesses: Container[int] = (),
         leaving: tuple[int, ...] = (),
+        size: int = 0,
     ) -> Share | None:
         """Returns whose batches the step has trained, where its members do not say."""
         job, seated = self._job, self.course.seated
-        matter = leaving or seats.matter(job, self.total)
-        after = _seated_after(job, seated, members, joined, leaving) if matter else ()
-        self.course = Course(members, after)
+        sized = self._first_job.at_size(size)
+        matter = leaving or seats.matter(sized, self.total)
+        after = _seated_after(sized, seated, members, joined, leaving) if matter else ()
+        self.course = Course(members, after, size)
         if self.total or not (seated or witnesses):
             return None
         if not seated:

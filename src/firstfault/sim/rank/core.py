@@ -31,6 +31,8 @@ from firstfault.sim.rank.trainer import Trainer
 from firstfault.sim.rank.unchanged import watched_progress
 from firstfault.sim.rank.workload import Workload
 
+KEPT = 5  # as a real job keeps by default
+
 Crash = Literal["device", "oom_kill", "segfault", "exception"]
 _CRASHES: dict[Crash, tuple[int, str]] = {
     "device": (-SIGABRT, "RuntimeError: CUDA error: unspecified launch failure"),
@@ -60,6 +62,7 @@ class Rank:
         if workload.checks_numbers:
             self._process.checks = Checks(self._process.topology, self.sender)
         self._device = Device(self._process, workload.costs.traffic_s)
+        self._kept: tuple[int, ...] = ()  # the steps that it has seen saved, as their writer
         self._background = Background(self._process, workload)
         self._trainer = Trainer(self._process, self._device, workload)
         self._work = self._trainer.run()
@@ -138,10 +141,15 @@ class Rank:
             familiar=device.familiar(), between_steps=process.between_steps,
             stepped_at_s=process.stepped_at, computed_s=process.computed_s,
             step_computed_s=process.step_computed_s, keeps_batch=bool(process.batches.total),
+            by_batch=True,
             comparisons=process.checks.losses.latest if process.checks else (),
             awaited_load=process.batches.hand.awaited_load, attempt_s=process.attempt_s,
         )  # fmt: skip
         progress = self._driver.progress(own)
+        if (saved := progress.checkpoint) and self._driver.writes_checkpoints:
+            if saved.lineage == self._driver.view.lineage and saved.step not in self._kept[:1]:
+                self._kept = saved.step, *self._kept[: KEPT - 1]
+            progress = replace(progress, kept=self._kept)
         if process.checks and process.checks.is_on_trial:
             progress = replace(progress, trained=False)
         if progress.awaits and process.is_parked and not background.is_long_wait:

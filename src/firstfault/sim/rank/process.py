@@ -54,7 +54,7 @@ class Process:
         self.step = self.weights = 0
         self.copied_step = -1  # at which it last took its state from twins
         self.gradient = self.total = 0  # its own, and the latest sum over replicas
-        self.batches = Batches(job, self.driver.replica, microbatches)
+        self.batches = Batches(job, self.driver.replica, microbatches, view.size)
         self.checks: Checks | None = None
         self.left_out: frozenset[int] = frozenset()  # of that sum
         self.has_stepped = False

@@ -108,7 +108,9 @@ class Trainer:
     def _decided(self, answer: effects.Decided, members: tuple[int, ...]) -> Share | None:
         process = self._process
         process.has_stepped, witnesses = True, process.checks.witnesses if process.checks else ()
-        batches = process.batches.decided(members, answer.joined, witnesses, answer.leaving)
+        batches = process.batches.decided(
+            members, answer.joined, witnesses, answer.leaving, answer.size
+        )
         self._driver.seat(process.batches.course.seated)
         if process.checks:
             process.checks.decided()

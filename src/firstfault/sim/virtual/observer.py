@@ -62,6 +62,7 @@ class RunObserver:
         entry = records.decode(value)
         state, view = self._state, self._state.view
         state.apply(entry)
+        self._topology.grow(state.view.span)
         if state.view is not view:
             self.disturbed_s = self._scheduler.now_s
         if isinstance(entry.record, records.Ruling):

@@ -47,7 +47,7 @@ class RankProcess(Process):
         self.rank, self.generation = rank, generation
         self.gpu = rank % world.job.ranks_per_host
         self.core = world.cores.rank(
-            world.job,
+            world.job.grown(view.span),
             rank,
             view,
             generation=generation,

@@ -35,7 +35,7 @@ class VirtualWorld(Ground):
         return self.coordinators.get(name) or self.hosts[name]
 
     def donor(self, place: int) -> str:
-        holder = self.hosts.get(self.state.view.holder(self.job, place))
+        holder = self.hosts.get(self.state.view.holder(self.topology.job, place))
         donors = (process.core.donor for process in holder.ranks.values()) if holder else ()
         return next(filter(None, donors), "")
 

@@ -280,6 +280,7 @@ class Checkpoints:
             with self._reporting("no checkpoint can be saved"):
                 self._folder.claim(view)
                 self._has_claimed = True
+                self._runtime.position.publish(kept=self._folder.kept(view, self._keep))
         if steps >= STEPS_UNTIL_CLAIMED and not self._is_shared:
             with self._starting(view):
                 self._folder.check_shared(view, self._assignment.generation)
@@ -480,6 +481,7 @@ class Checkpoints:
         self._awaits_ledger = False
         if self._leads():
             with suppress(OSError, Unusable):  # the next save tries again
+                self._runtime.position.publish(kept=self._folder.kept(view, self._keep))
                 ordered = self._ordered()
                 if (ordered.ledger, ordered.lineage) == (view.ledger, view.lineage):
                     self._pruned_by = ordered.recorded

@@ -66,6 +66,7 @@ class Reports:
         self._place, self._guards, self._probes = place, guards, probes
         self._saves, self._first_step = saves, point.course.step
         self._voted = -1, 0  # the steps that this process has just decided, and that vote's flags
+        self._has_said_so = False
         self.same_items = SameItems(self._state.own, runtime.topology.shards)
 
     def draw_as_before_the_restart(self) -> None:
@@ -74,7 +75,7 @@ class Reports:
         is_due = then is not None and (then.loop, then.step) == (course.loop, course.step)
         seated = course.seats_now(runtime.job)
         drawn = sorted(then.randomness.items()) if then and is_due else []
-        if len(drawn) == (len(seated) or runtime.job.dp):
+        if len(drawn) == (len(seated) or runtime.job.at_size(course.size).dp):
             at = runtime.replica  # seats are dealt afresh, and the states go with the batches
             at = seats.principal(runtime.job, seated, at, course.step) if seated else at
             own = Randomness(*snapshot.unpack(drawn[at][1]))
@@ -199,6 +200,7 @@ class Reports:
             dealer.total if dealer else 0,
             self._runtime.job,
             decided.leaving,
+            decided.size,
         )
         if dealer:
             used = {replica: dealer.batches_of(replica) for replica in used}
@@ -243,10 +245,18 @@ class Reports:
         course, numbers, runtime = self._point.course, self._point.numbers, self._runtime
         course.is_trusted = numbers.is_trusted
         if numbers.is_verified:
+            self._say_if_it_reads_by_batch(step)
             course.matched_in = course.loop
         elif runtime.job.standby and course.matched_in != course.loop:
             may_read_it = step.batch_was_asked_for or runtime.topology.shards > 1
             standby.check_unverified(numbers.unverified, may_read_it or bool(course.asks_for_batch))
+
+    def _say_if_it_reads_by_batch(self, step: Step) -> None:
+        """Its twins give the same gradient for a batch. A resize needs that, and no own data."""
+        own, asks = self._state.own, step.batch_was_asked_for or self._point.course.asks_for_batch
+        if not self._has_said_so and asks and not (own.streams or own.bare):
+            self._has_said_so = True
+            self._runtime.position.publish(by_batch=True)
 
     def renew_last(self, step: Step | None) -> None:
         """The lines after the loop may read it, and this process may have missed the job's last."""

@@ -18,6 +18,7 @@ from typing import Any, NoReturn, TypeVar
 from msgspec.structs import replace
 
 from firstfault.config.cluster import Config
+from firstfault.job.spec import Job
 from firstfault.job.topology import Topology
 from firstfault.job.view import View
 from firstfault.rank.driver import effects
@@ -49,8 +50,8 @@ class Runtime:
             publisher.tracker,
             publisher.client.assignment,
         )
-        self.job, view = self.client.orders()
-        self.topology = Topology(self.job)
+        job, view = self.client.orders()
+        self.topology = Topology(job)
         self.sender = Sender(assignment.rank, assignment.generation, secrets.randbits(63))
         self.driver = Driver(self.topology, self.sender, view, assignment.host, checkpoint_steps)
         self.replica, self.shard = self.driver.replica, self.topology.shard(assignment.rank)
@@ -74,6 +75,11 @@ class Runtime:
         self._groups: list[Group] = []  # the last is the latest, and the rest may still be stuck
         self._unformed: int | None = None  # the latest group whose failure to form was logged
         self.position = Position(publisher, self.driver, self._changed)
+
+    @property
+    def job(self) -> Job:
+        """A resize may give it more replicas."""
+        return self.topology.job
 
     def start(self) -> None:
         self.mesh.start()

@@ -86,7 +86,8 @@ async function load(chosen) {
     "status", "grid", `incidents?last=${rows.incidents}`, `history?last=${rows.history}&routine=false`,
     hours ? `report?last_s=${hours * 3600}` : "report",
   ].map(get));
-  const sameJob = cells.begun === grid.layout.begun && cells.ledger === grid.layout.ledger;
+  const sameJob = cells.begun === grid.layout.begun && cells.ledger === grid.layout.ledger
+    && cells.replicas === grid.layout.places.length;
   const [asked, host] = [chosen.get("incident"), chosen.get("host")];
   const shown = asked === null ? status.incidents : /^\d{1,9}$/.test(asked) && Number(asked);
   const key = `${cells.ledger}/${shown}`;

@@ -1,0 +1,111 @@
+"""An operator's `resize`: which sizes a job may have, and when it gets the plan for another.
+
+The `Resize` record only says what is wanted. Its plan comes once the job can take it, and is an
+ordinary partial one. Growing starts the added replicas on spares, and they join as replacements do.
+Shrinking *retires* the highest: they are parked for good, and the batches that they had begun are
+dealt again. So no rank's number changes, and old evidence never names a rank that the job lacks.
+"""
+
+from math import lcm
+
+from firstfault.effects import Now
+from firstfault.job.spec import MAX_RANKS
+from firstfault.job.topology import Topology
+from firstfault.observe.roster import Roster
+from firstfault.records import Replan, Resize
+from firstfault.recovery.placement import places_of
+from firstfault.recovery.planner import Planner
+from firstfault.recovery.replicas import BEFORE_A_STEP, State
+from firstfault.recovery.retries import Hold
+from firstfault.recovery.state import JobState
+from firstfault.recovery.supplies import Supplies
+
+STEPS_TO_TELL = 8  # by then its replicas have been compared on one batch, and have said so
+
+_OWN_DATA = (
+    "nothing shows that any replica can train any batch, so samples might be skipped or trained "
+    "twice; use global_batches, or read data only by step.batch, with no stream or loader in own="
+)
+
+
+def why_not(size: int, state: JobState, roster: Roster, now_s: float) -> str:
+    """Empty if the job may have that size. Its present one calls off a resize that waits."""
+    if not state.job.elastic:
+        return "an unchanged script cannot regroup, so stop it, and start it with another size"
+    if state.view.stopping:
+        return "the job is stopping"
+    if size == state.sized.seats:
+        return ""
+    if state.paused:
+        return "plans are paused; run `firstfault resume` first"
+    return _why_no_shape(size, state) or _why_no_hosts(size, state, roster, now_s)
+
+
+def _why_no_shape(size: int, state: JobState) -> str:
+    job, dp = state.job, state.job.at_size(size).dp
+    if size < job.min_replicas:
+        return f"the job's min_replicas is {job.min_replicas}"
+    if size % (tied := lcm(job.ep, job.shard)):
+        return f"shard and ep tie the replicas in groups of {tied}, so give a multiple"
+    if dp * state.topology.shards > MAX_RANKS:
+        return f"that would pass the limit of {MAX_RANKS:,} ranks"
+    if job.groups:
+        return "job.groups ties replicas together by their ranks, so their number is fixed"
+    if job.dp == 1:
+        return "a job of one replica has set up no checks of twins; stop it, and start it with more"
+    if dp > job.dp and job.layout == "stage_major" and job.pp > 1:
+        return f"in the stage_major layout, more than {job.seats} replicas would renumber the ranks"
+    return ""
+
+
+def _why_no_hosts(size: int, state: JobState, roster: Roster, now_s: float) -> str:
+    """Parked replicas have the first claim. A spare need not be ready, as one just freed is not."""
+    if (dp := state.job.at_size(size).dp) < state.sized.dp:
+        return ""
+    places = places_of(Topology(state.job.grown(dp)), range(dp))
+    needed = len(set(places).difference(state.places.values()))
+    unheard = roster.agreed_unheard_s(state.known, now_s)
+    beats, sound = roster.beats, (host for host in state.pool() if host not in unheard)
+    if (free := sum(host in beats and not beats[host].broken for host in sound)) >= needed:
+        return ""
+    return (
+        f"there are too few hosts for {size} replicas: the pool has {free} sound spares, of the "
+        f"{needed} needed; run `firstfault spares add`, or `firstfault release` a repaired host"
+    )
+
+
+class Resizing:
+    def __init__(self, state: JobState, roster: Roster, supplies: Supplies) -> None:
+        self._state, self._roster, self._supplies = state, roster, supplies
+        self._regrouped = -1, 0  # the latest regroup, and the job's step when it was seen here
+
+    def next_record(self, now: Now) -> Replan | Resize | Hold | None:
+        state = self._state
+        if not state.is_resizing:
+            self._regrouped = -1, 0
+            return None
+        if not (state.has_trained and self._roster.step):
+            return Hold("the job has yet to take a step")
+        if self._regrouped[0] != state.view.regroup:
+            self._regrouped = state.view.regroup, self._roster.step
+        steps = self._roster.step - self._regrouped[1]
+        if not self._can_be_dealt_anew():
+            is_sure = steps > STEPS_TO_TELL
+            return Resize(state.sized.seats, _OWN_DATA) if is_sure else Hold(_OWN_DATA)
+        # A job that takes no step may be ending, or its lead may be exporting the model.
+        if not steps:
+            return Hold("the job has yet to finish another step")
+        supply = self._supplies.at(now)
+        if state.wanted_size < state.sized.seats:
+            staying = set(range(state.job.at_size(state.wanted_size).dp)).difference(supply.dead)
+            if len(staying & state.replicas.that_are(State.TRAINING)) < state.job.min_replicas:
+                return Hold("too few of the replicas that stay hold the state")
+        elif joining := state.replicas.that_are(*BEFORE_A_STEP):  # a regroup would set it back
+            return Hold(f"replica {min(joining)} is joining")
+        return Replan(Planner(state, supply, {}).for_resize(state.wanted_size))
+
+    def _can_be_dealt_anew(self) -> bool:
+        """A job with standbys has been refused at its start, unless it can."""
+        state, beats = self._state, self._roster.beats
+        told = (beats[host] for host in state.places if host in beats)
+        return bool(state.job.standby) or any(each.keeps_batch or each.by_batch for each in told)

@@ -1,0 +1,47 @@
+"""An operator's `rollback`: a full restart whose plan names an earlier checkpoint than the latest.
+
+Only the folder knows which are kept, so the rank that prunes tells of them. The plan names a step
+of the latest lineage that has saved, and the ranks look for it among all that led to that lineage.
+From then on the ledger holds that checkpoint as the job's, so a fault cannot undo the rollback.
+"""
+
+from msgspec.structs import replace
+
+from firstfault.job.view import MAX_KEPT, Checkpoint
+from firstfault.observe.roster import Roster
+from firstfault.records import Plan
+from firstfault.recovery.retries import Hold
+from firstfault.recovery.state import JobState
+
+LISTED = 10
+
+
+def kept(state: JobState, roster: Roster) -> tuple[int, ...]:
+    """The latest first. A rank that no longer prunes still tells what it saw last."""
+    lineage, beats = state.view.lineage, roster.beats.standing
+    told = (beats[host] for host in state.writers if state.running and host in beats)
+    return max((beat.kept for beat in told if beat.kept and beat.epoch >= lineage), default=())
+
+
+def to(step: int, restart: Plan | Hold, state: JobState, roster: Roster) -> Plan | Hold:
+    """`restart` is the plan that would load the latest checkpoint."""
+    if not state.job.elastic:
+        return Hold("an unchanged script loads its own checkpoints, so only it can choose one")
+    if state.view.stopping:
+        return Hold("the job is stopping")
+    if isinstance(restart, Hold):
+        return restart
+    view, latest, steps = state.view, restart.restore, kept(state, roster)
+    is_of_this_job = latest is not None and latest.lineage >= view.first_epoch
+    is_latest = is_of_this_job and latest is not None and step == latest.step
+    is_long_ago = len(steps) == MAX_KEPT and step < steps[-1]
+    if not (step in steps or is_latest or is_long_ago):
+        listed = ", ".join(map(str, steps[:LISTED])) + " and others" * (len(steps) > LISTED)
+        return Hold(
+            f"the job has no checkpoint of step {step}; it keeps those of steps {listed}"
+            if steps
+            else f"no rank has told of a checkpoint of step {step}; one does once the job trains"
+        )
+    lineage = latest.lineage if latest and is_of_this_job and step <= latest.step else view.lineage
+    restore = Checkpoint(lineage, step)
+    return replace(restart, restore=restore, is_rollback=True, or_later=False, ended={})
