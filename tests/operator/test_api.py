@@ -439,6 +439,14 @@ def test_a_job_file_with_many_restarts_can_be_started(tmp_path, url, ledger):
     assert ledger.records(records.Begin)[-1].job.policy.max_restarts == 5000
 
 
+def test_a_job_file_with_a_standby_is_started_with_that_one_standby(tmp_path, url, ledger):
+    table = 'dp = 2\nranks_per_host = 1\nhosts = "a,b"\nspares = "c,d"\nelastic = true\nstandby = 1'
+    (tmp_path / "job.toml").write_text(f"[job]\n{table}")
+    assert run("start", "job.toml", "--wait", 0).exit_code == 0
+    job = ledger.records(records.Begin)[-1].job
+    assert (job.seats, job.dp, job.hosts, job.spares) == (2, 3, ("a", "b", "c"), ("d",))
+
+
 def test_a_post_with_a_fresh_record_convicts_though_its_first_has_turned_a_day_old():
     now = datetime.now(UTC)
     dated = [f"{now - timedelta(hours=age):%b %d %T} h4 kernel: {XID_79}" for age in (23, 0)]

@@ -27,8 +27,9 @@ from firstfault.cli.connect import (
     with_client,
 )
 from firstfault.coordinator.api.errors import Rejected, Unreachable
-from firstfault.job.spec import MAX_RANKS
-from firstfault.report import planned, words
+from firstfault.job.spec import MAX_RANKS, Job
+from firstfault.job.topology import Topology
+from firstfault.report import words
 from firstfault.report.models import Done, Status
 
 if TYPE_CHECKING:
@@ -107,6 +108,27 @@ def _trains(found: Status) -> bool:
     return found.condition in ("training", "degraded") and whole
 
 
+def _as_a_file_has_it(job: Job) -> dict[str, Any]:
+    """The API adds the standbys to `dp`, and takes their hosts from the spares."""
+    topology = Topology(job)
+    spares = (*(job.hosts[place] for place in topology.standby_places()), *job.spares)
+    tables: dict[str, Any] = msgspec.to_builtins(job)
+    del tables["added"], tables["timing"]["slack"]  # which are no settings
+    return tables | {"dp": job.seats, "hosts": topology.listed_hosts(), "spares": spares}
+
+
+def _cost_of_evicting(found: Status, replicas: int) -> str:
+    if found.standby and not found.paused:
+        return "They go in turn, each while a standby covers, so steps stay whole if spares last."
+    if not found.elastic:
+        return "The script is not elastic, so every rank restarts."
+    why = "Plans are paused" if found.standby else "The job has no standby"
+    return (
+        f"{why}, so steps lack {words.count(replicas, 'replica')} until the move is over: they are "
+        "that much smaller or, with a global batch, longer."
+    )
+
+
 def _from_checkpoint(found: Status) -> str:
     if found.checkpoint_step:
         return f"from the checkpoint of step {found.checkpoint_step:,}"
@@ -136,9 +158,7 @@ def start(
     from firstfault.config.agent import command_digest
     from firstfault.config.job import load_command, load_job
 
-    job = msgspec.to_builtins(load_job(job_file)) if job_file else None
-    if job:
-        del job["timing"]["slack"]  # no setting: it follows from the job's size
+    job = _as_a_file_has_it(load_job(job_file)) if job_file else None
     if fresh:  # the folder may hold one that the ledger does not know of
         step = client.status().checkpoint_step
         which = f"the checkpoint of step {step:,}" if step else "any checkpoint in the job's folder"
@@ -205,7 +225,7 @@ def evict(
         harm = (
             f"Evicting {listed} restarts {words.replicas(replicas)} of {found.replicas} and any "
             f"tied to them, with {words.count(len(found.ready_spares), 'spare')} ready. "
-            f"{planned.cost_of_evicting(found, len(replicas))} If too few replicas remain, the "
+            f"{_cost_of_evicting(found, len(replicas))} If too few replicas remain, the "
             f"whole job restarts {_from_checkpoint(found)}."
         )
         _confirm(harm, yes, always_says=True)
