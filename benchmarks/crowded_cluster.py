@@ -69,7 +69,10 @@ async def drive(job: Job, names: tuple[str, ...], config: Config, control: Conne
     await asyncio.to_thread(control.recv)  # all drivers are connected
     while True:
         while control.poll():
-            crowd.troubles.append(control.recv())
+            if isinstance(word := control.recv(), Trouble):
+                crowd.troubles.append(word)
+            else:  # which coordinator's links to tell of
+                control.send(all(each[word].connected for each in links.values()))
         for name, message in crowd.say(time.monotonic()):
             data = frame(message)
             for link in links[name]:
@@ -132,8 +135,14 @@ class Watch:
                     notes.append(f"{what} after {after_s:.1f} s")
 
     def has_heard_all(self, name: str, but: tuple[str, ...]) -> bool:
+        """A host that waits to be greeted is not shown as unheard, so the hosts are asked too."""
+        for driver in self.drivers:
+            driver.send(list(self.clients).index(name))
+        if not min([driver.recv() for driver in self.drivers]):
+            return False
         status = self.clients[name].status()
-        return status.step > 0 and set(status.unheard) == set(but)
+        is_behind = any("behind" in text for text in status.attention)
+        return status.step > 0 and set(status.unheard) == set(but) and not is_behind
 
     def judge(self, faulty: set[str]) -> None:
         named = [each.record.verdict for each in self.recorded(records.Ruling)]
@@ -180,8 +189,10 @@ def start(cluster: LocalCluster, *names: str) -> None:
         cluster.processes(name)[0].nice(NICENESS)  # before it forks
 
 
-def main(folder: Path, hosts: int) -> None:
-    allow_many_files()
+def site_of(
+    stack: ExitStack, folder: Path, hosts: int, coordinators: int, fronts: int
+) -> tuple[Watch, Job]:
+    """Returns once every host is connected."""
     job = job_of(hosts, 3 * STAGES, Timing(STEP_S, 600.0, RESYNC_S, slack_for(hosts)))
     names = job.hosts + job.spares
     members = {"hosts": hostlist.compress(job.hosts), "spares": hostlist.compress(job.spares)}
@@ -190,24 +201,30 @@ def main(folder: Path, hosts: int) -> None:
         "timing": {"step_s": STEP_S, "collective_timeout_s": 600.0, "resync_s": RESYNC_S},
     }
     folder.mkdir(parents=True)
+    cluster = stack.enter_context(LocalCluster(folder, coordinators, fronts, names, tables))
+    start(cluster, *cluster.config.names)
+    drivers, count, born_s = [], -(-len(names) // HOSTS_PER_DRIVER), time.monotonic()
+    for index in range(count):
+        ours, theirs = _forking.Pipe()
+        share = partial(drive, job, names[index::count], cluster.config, theirs)
+        process = _forking.Process(target=lambda share=share: uvloop.run(share()))
+        process.start()
+        stack.callback(process.join)
+        stack.callback(process.kill)
+        ours.send(born_s)
+        drivers.append(ours)
+    for driver in drivers:
+        driver.recv()
+    for driver in drivers:
+        driver.send(None)
+    return Watch(cluster, drivers), job
+
+
+def main(folder: Path, hosts: int) -> None:
+    allow_many_files()
     with ExitStack() as stack:
-        cluster = stack.enter_context(LocalCluster(folder, COORDINATORS, FRONTS, names, tables))
-        start(cluster, *cluster.config.names)
-        drivers, count, born_s = [], -(-len(names) // HOSTS_PER_DRIVER), time.monotonic()
-        for index in range(count):
-            ours, theirs = _forking.Pipe()
-            share = partial(drive, job, names[index::count], cluster.config, theirs)
-            process = _forking.Process(target=lambda share=share: uvloop.run(share()))
-            process.start()
-            stack.callback(process.join)
-            stack.callback(process.kill)
-            ours.send(born_s)
-            drivers.append(ours)
-        for driver in drivers:
-            driver.recv()
-        for driver in drivers:
-            driver.send(None)
-        play(watch := Watch(cluster, drivers), job)
+        watch, job = site_of(stack, folder, hosts, COORDINATORS, FRONTS)
+        play(watch, job)
     if watch.problems:
         raise SystemExit("\n".join(watch.problems))
 
