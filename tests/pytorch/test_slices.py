@@ -130,3 +130,15 @@ def test_a_slice_that_its_neighbour_does_not_hold_alike_is_never_loaded(job, tmp
     done = job(SCRIPT, 30, "flips", "all die", hosts=3)
     (step,) = [each for each in saved(tmp_path) if each < 20]
     assert step > 10 and all_right(done, at=step) and "held other values" in done.output
+
+
+def test_an_error_in_no_slice_that_it_hashes_is_healed_at_the_next_vote(job, tmp_path):
+    """Replica 1 of 3 hashes the second slice and the third, and this lies in the first."""
+    script = SCRIPT.replace(
+        'optimizer.state[large[0]]["momentum_buffer"].fill_(', "large[0].data[:9].fill_("
+    )
+    done = job(script, 14, "flips", hosts=3)
+    assert "replica 1 differed from its twins after 10 steps" in done.output
+    assert all_right(done, at=0) and saved(tmp_path) == {10: 3, 14: 0}
+    shutil.rmtree(tmp_path / "checkpoints/lineage-0/step-14")
+    assert all_right(job(SCRIPT, 10, hosts=1), at=10)

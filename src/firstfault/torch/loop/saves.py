@@ -39,7 +39,9 @@ class Saves:
         if len(course.dealt) < 2 or self._vouched_at == course.step:
             return
         with self._point.whole_state():
-            if shared := self._shared():
+            shared = self._shared()
+            course.is_sliced = course.is_sliced if course.ending else bool(shared)
+            if shared:
                 slicing.write(self._driver.view, course.step, shared)
                 self._sliced = course.step, shared.division, shared.finite
             else:
