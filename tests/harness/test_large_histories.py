@@ -39,8 +39,8 @@ def calls_to_judge(scenario, observations):
     return pstats.Stats(profile).total_calls
 
 
-@pytest.mark.parametrize("kind", [seen.Starved, seen.Noticed])
-def test_an_observation_is_not_gone_through_again_for_each_decision(played, kind):
+@pytest.mark.parametrize(("kind", "calls"), [(seen.Starved, 12), (seen.Noticed, 3)])
+def test_an_observation_is_not_gone_through_again_for_each_decision(played, kind, calls):
     scenario, history = played
 
     def more(count):
@@ -50,7 +50,7 @@ def test_an_observation_is_not_gone_through_again_for_each_decision(played, kind
 
     calls_to_judge(scenario, history)  # which fills the caches
     few, many = (calls_to_judge(scenario, [*history, *more(n * ADDED)]) for n in (1, 2))
-    assert (many - few) / ADDED < 12
+    assert (many - few) / ADDED < calls
 
 
 def test_the_starvation_that_counts_is_the_last_to_end_of_those_that_had_begun(played):
