@@ -219,7 +219,7 @@ class Stages(_Observation, frozen=True):
 
 
 Milestone = Literal["told", "formed", "stepped", "stormed"]
-Duration = Literal["urgent", "bulk", "rank_late", "agent_late"]
+Duration = Literal["urgent", "bulk", "rank_late", "agent_late", "made_up"]
 
 
 class Passed(_Observation, frozen=True):

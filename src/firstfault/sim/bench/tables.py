@@ -25,6 +25,7 @@ _DURATIONS: dict[seen.Duration, str] = {
     "bulk": "A bulk batch is acknowledged",
     "rank_late": "The simulator wakes a rank late by",
     "agent_late": "The simulator wakes an agent late by",
+    "made_up": "A packed rank begins a step late by, and makes up",
 }
 _ACTIVITIES = {
     "computing": "Computing",

@@ -1,6 +1,8 @@
 """The training network, as one process sees it: TCP between processes, a queue within one.
 
 Like TCP over a bad link, it holds what a fault blocks, and delivers it in order afterwards.
+A message arrives as of when its rank sent it, plus its time between processes. So the wait for
+its sender's turn in a pack is not charged to the network.
 """
 
 import asyncio
@@ -9,6 +11,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Sequence
 from functools import partial
+from math import inf
 
 from msgspec import Struct
 
@@ -25,23 +28,30 @@ from firstfault.wire.network import Allowed, Connection, Listener, Network, Peer
 from firstfault.wire.peers import Address, Peer
 
 MAX_UNSENT_BYTES = 64 << 20  # for one peer that is down, frozen or slow
-MAX_DELIVERIES_A_TURN = 256  # so that what they send leaves while the rest are delivered
+MAX_DELIVERIES_A_TURN = 64  # so that what they send leaves while the rest are delivered
 REBIND_S = 0.02
 LIMITS = ConnectionLimits(MAX_UNSENT_BYTES, 1e9, 1e12, MAX_UNSENT_BYTES, 1024)
 
 _Endpoint = tuple[Address, Peer]
 
 
-class _Packet(Struct, frozen=True, array_like=True, gc=False):
+Deliver = Callable[[Message, float], None]  # with the time as of which it arrives
+
+
+class _Packet(Struct, array_like=True, gc=False):
     to: list[Assignment]
     message: Message
+    at_s: float
+
+
+class _Parcel(Struct, frozen=True, array_like=True, gc=False):
+    sent_s: float  # on the same clock as its packets' times
+    packets: list[_Packet]
 
 
 class Fabric:
     def __init__(self, layout: Layout, physics: Physics, network: Network) -> None:
-        self.ranks: dict[
-            Assignment, Callable[[Message], None]
-        ] = {}  # those that run in this process
+        self.ranks: dict[Assignment, Deliver] = {}  # those that run in this process
         self._layout, self._network = layout, network
         self._loop = asyncio.get_running_loop()
         self._own: _Endpoint | None = None
@@ -54,13 +64,15 @@ class Fabric:
         self._last: dict[Connection, _Packet] = {}
         self._scheduled = False
 
-    def attach(self, assignment: Assignment, deliver: Callable[[Message], None]) -> None:
+    def attach(self, assignment: Assignment, deliver: Deliver) -> None:
         self.ranks[assignment] = deliver
         if self._own is None:
             self._own = self._layout.rank_endpoint(*assignment)
             self._listening = tasks.start(self._listen(self._own[0]))
 
-    def post(self, source: str, to: Sequence[Assignment], message: Message) -> None:
+    def post(
+        self, source: str, to: Sequence[Assignment], message: Message, at_s: float = inf
+    ) -> None:
         held, in_the_way = self._held, self._held.in_the_way
         packets: dict[_Endpoint, _Packet] = {}
         for assignment in to:
@@ -73,7 +85,7 @@ class Fabric:
             if endpoint in packets:
                 packets[endpoint].to.append(assignment)
             else:
-                packets[endpoint] = _Packet([assignment], message)
+                packets[endpoint] = _Packet([assignment], message, at_s)
         for endpoint, packet in packets.items():
             if endpoint == self._own:
                 self._arrived.append(packet)
@@ -104,7 +116,7 @@ class Fabric:
         outgoing, self._outgoing = self._outgoing, {}
         for endpoint, packets in outgoing.items():
             link = self._links.get(endpoint) or self._connect(endpoint)
-            link.send(frame(packets))
+            link.send(frame(_Parcel(time.monotonic(), packets)))
             link.hurry()
         if self._arrived:
             self._schedule()
@@ -116,7 +128,7 @@ class Fabric:
             budget -= len(packet.to)
             for assignment in packet.to:
                 if deliver := ranks.get(assignment):
-                    deliver(packet.message)
+                    deliver(packet.message, packet.at_s)
 
     def _connect(self, endpoint: _Endpoint) -> PeerLink:
         link = self._links[endpoint] = self._network.link(
@@ -133,7 +145,7 @@ class Fabric:
         self._links.pop(endpoint).close()
 
     async def _listen(self, address: Address) -> Listener:
-        accept = Allowed(list[_Packet], LIMITS)
+        accept = Allowed(_Parcel, LIMITS)
         while True:
             try:
                 return await self._network.listen(
@@ -144,7 +156,10 @@ class Fabric:
                     raise
             await asyncio.sleep(REBIND_S)  # the GPU's last process is still being killed
 
-    def _receive(self, connection: Connection, packets: list[_Packet]) -> None:
+    def _receive(self, connection: Connection, parcel: _Parcel) -> None:
+        packets, later_s = parcel.packets, time.monotonic() - parcel.sent_s
+        for packet in packets:
+            packet.at_s += later_s
         self._last[connection] = packets[-1]
         self._arrived.extend(packets)
         self._schedule()

@@ -66,6 +66,8 @@ class RankShell:
         )  # fmt: skip
         self._core.use_links(around.physics.links)
         self._timers, self._alarm_s, self._due_s = around.timers, inf, self._core.wake_at
+        self._made_up_s = around.setting.made_up_s
+        self._as_of_s = self._ran_at_s = time.monotonic()  # of its latest input
         self._core.gpu = gpu_address(assignment.local_rank)
         is_timed = self._client and assignment.local_rank == job.ranks_per_host - 1
         self._watch = (
@@ -132,46 +134,50 @@ class RankShell:
         if self._armed:
             self._apply(partial(self._core.hold, next(iter(self._armed.values()))))
 
-    def _receive(self, message: Message) -> None:
+    def _receive(self, message: Message, at_s: float) -> None:
         if self._queued is not None:
             self._queued.append(partial(self._core.on_message, message))
         elif not self._core.sets_aside(message):
-            self._carry_out(self._core.on_message(message, self._running_now()))
+            self._carry_out(self._core.on_message(message, self._running_now(at_s)))
+        elif at_s > self._as_of_s:  # it must not use that before it came
+            self._as_of_s = min(at_s, time.monotonic())
 
     def _wake(self) -> None:
         if time.monotonic() < self._alarm_s:
             return  # an earlier alarm took the place of this one
-        self._alarm_s = inf
+        rang_s, self._alarm_s = self._alarm_s, inf
         if self._watch and self._queued is None:
             self._watch.woke("rank_late", self._due_s)
-        self._apply(self._core.tick)
+        self._apply(self._core.tick, rang_s)
 
     def _read_view(self) -> None:
         if self._client:
             self._apply(partial(self._core.on_view, self._client.orders()[1]))
 
-    def _apply(self, step: _Input) -> None:
+    def _apply(self, step: _Input, at_s: float = inf) -> None:
         if self._queued is not None:
             self._queued.append(step)
         elif self._alive:
-            self._carry_out(step(self._running_now()))
+            self._carry_out(step(self._running_now(at_s)))
 
-    def _running_now(self) -> Now:
+    def _running_now(self, at_s: float) -> Now:
         """A rank that its machine did not run has really stopped, and the checks must know."""
-        now, due_s = self._clock.now(), self._due_s
-        if now.mono_s - due_s > STARVED_S and due_s != self._starved_since_s:
+        now_s, due_s = time.monotonic(), self._due_s
+        if now_s - due_s > STARVED_S and due_s != self._starved_since_s:
             self._starved_since_s = due_s
-            starved = seen.Starved(now.mono_s, (self._assignment.rank,), now.mono_s - due_s)
-            self._around.recorder.add(starved)
-        return now
+            self._around.recorder.add(seen.Starved(now_s, (self._assignment.rank,), now_s - due_s))
+        self._ran_at_s = now_s
+        self._as_of_s = max(min(at_s, now_s), self._as_of_s, now_s - self._made_up_s)
+        return self._clock.at(self._as_of_s)
 
     def _carry_out(self, todo: list[effects.Effect]) -> None:
         for effect in todo:
             if type(effect) is effects.Post:
-                self._fabric.post(self._assignment.host, effect.to, effect.message)
+                self._fabric.post(self._assignment.host, effect.to, effect.message, self._as_of_s)
             else:
                 self._do(effect)
-        self._due_s = due_s = self._core.wake_at
+        due_s = self._core.wake_at
+        self._due_s = due_s if due_s > self._ran_at_s else self._ran_at_s
         if due_s < self._alarm_s:
             self._alarm_s = due_s
             self._timers.add(due_s, self._wake)
@@ -180,7 +186,7 @@ class RankShell:
         if not self._publishing and self._core.changes != self._published:
             self._publishing = True
             if wait_s := self._around.setting.publish_s:
-                self._timers.add(time.monotonic() + wait_s, self._publish)
+                self._timers.add(self._ran_at_s + wait_s, self._publish)
             else:
                 self._loop.call_soon(self._publish)
 
@@ -220,7 +226,7 @@ class RankShell:
             )
         )  # fmt: skip
         if self._watch:
-            self._watch.stepped(step.step)
+            self._watch.stepped(step.step, self._ran_at_s - self._as_of_s)
         if step.view != self._applied_view:
             self._applied_view = step.view
             if step.generation:

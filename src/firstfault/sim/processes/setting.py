@@ -31,6 +31,9 @@ class Setting:
         self.storm_shares = storm.shares(self.scenario)
         self.publish_s = PUBLISH_SHARE * self.scenario.timing.step_s if layout.packs else 0.0
         self.workload = Workload(self.scenario)
+        # Hundreds of ranks in a pack get a vote at once, and real ones would not take turns.
+        # So each acts as of when its input came, up to this long ago, and its next pass catches up.
+        self.made_up_s = self.workload.overlap_s if layout.packs else 0.0
         self.physics = Physics(self.scenario)  # never changed here, so each child starts afresh
 
     def paths(self, host: str) -> Paths:
@@ -108,5 +111,8 @@ class WallClock:
     def wall_ns(self) -> int:
         return time.time_ns() + self._offset_ns
 
+    def at(self, mono_s: float) -> Now:
+        return Now(mono_s, time.time_ns() + self._offset_ns)
+
     def now(self) -> Now:
-        return Now(time.monotonic(), time.time_ns() + self._offset_ns)
+        return self.at(time.monotonic())

@@ -90,7 +90,9 @@ class RankWatch(_HostWatch):
             self._formed = rank.formed_in
             self._passed("formed", self._formed)
 
-    def stepped(self, step: int) -> None:
+    def stepped(self, step: int, made_up_s: float) -> None:
+        if made_up_s:
+            self._tally.add("made_up", made_up_s)
         self._passed("stepped", step)
         self._begin(self._activity)
         self._recorder.add(seen.Spent(self._since_s, step, 1, dict(self._spent_s)))
