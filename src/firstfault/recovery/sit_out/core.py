@@ -383,7 +383,7 @@ class SitOuts:
         if not state.job.standby or (beat := self._roster.beats.standing.get(part.host)) is None:
             return False
         rest = state.replicas.holders - state.topology.closure([part.duty.replica])
-        return len(rest) >= state.job.seats and (part.duty.shadows or not beat.keeps_batch)
+        return len(rest) >= state.sized.seats and (part.duty.shadows or not beat.keeps_batch)
 
     def _is_held_up(self, part: Part, late: Late) -> bool:
         limit_s = self._limits.late_s(self._twins.needed_s(part, late))

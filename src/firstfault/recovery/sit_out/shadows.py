@@ -54,7 +54,7 @@ class Shadows:
         settled = filter(self._has_stepped, unseated)
         found |= {r: part for r in settled if (part := self._awaited(r, unseated, limits, now_s))}
         going = state.topology.closure(found)
-        is_free = going <= unseated and len(state.replicas.holders - going) >= state.job.seats
+        is_free = going <= unseated and len(state.replicas.holders - going) >= state.sized.seats
         return {replica: part.host for replica, part in found.items()} if is_free else {}
 
     def _has_stepped(self, replica: int) -> bool:
