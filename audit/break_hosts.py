@@ -66,10 +66,10 @@ def _episode(world: World, rng: random.Random, recurs: bool) -> None:
     elif not world.short and rng.random() < 0.17:
         _operator_restart(world, rng)
     else:
-        endings.append(_strike(world, rng, hit))
+        endings.append(strike(world, rng, hit))
     if not world.short and rng.random() < 0.5:
         time.sleep(rng.choice((0, 0.1, 1, 2, 4, 6)))
-        endings.append(_strike(world, rng, hit))
+        endings.append(strike(world, rng, hit))
     for ending in endings:
         ending()
     if world.removed:
@@ -79,11 +79,11 @@ def _episode(world: World, rng: random.Random, recurs: bool) -> None:
         world.barred.clear()
     world.wait(
         f"the job to be whole, with no host aside, after faults on {hit}",
-        lambda: _release(world) and world.job_is_whole(),
+        lambda: release(world) and world.job_is_whole(),
     )
     if not world.short:  # with a generator of its own, so that it changes no other draw
         records.repeat_a_released_line(world, random.Random(len(hit)))
-        world.wait("a repeated line's host to be tested", lambda: _release(world))
+        world.wait("a repeated line's host to be tested", lambda: release(world))
     world.history.note("whole")
 
 
@@ -135,7 +135,7 @@ def _await_successor(world: World, old: Rank) -> Rank:
     found: list[Rank] = []
 
     def look() -> list[Rank]:
-        _release(world)  # The kill may have been its host's last strike, with no spare left.
+        release(world)  # The kill may have been its host's last strike, with no spare left.
         live = world.ranks.live()
         found.extend(r for r in live if r.rank == old.rank and r.generation > old.generation)
         return found
@@ -144,7 +144,7 @@ def _await_successor(world: World, old: Rank) -> Rank:
     return found[-1]
 
 
-def _strike(world: World, rng: random.Random, hit: list[str]) -> Callable[[], None]:
+def strike(world: World, rng: random.Random, hit: list[str]) -> Callable[[], None]:
     """Injects a fault, and returns what waits for its plan and then mends the host."""
     if not (candidates := [r for r in world.ranks.live() if r.host not in hit]):
         return lambda: None
@@ -244,7 +244,7 @@ def _await_plan(world: World, rank: Rank) -> None:
     )
 
 
-def _release(world: World) -> bool:
+def release(world: World) -> bool:
     """Returns repaired hosts to the pool, and says whether none is aside.
 
     An absent host and a suspect must come back by themselves, so they are left alone.

@@ -13,7 +13,16 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from audit import break_coordinators, break_hosts, change_coordinators, clients, history, readback
+from audit import (
+    backups,
+    break_coordinators,
+    break_hosts,
+    change_coordinators,
+    clients,
+    history,
+    planned,
+    readback,
+)
 from audit.shapes import Shape
 from audit.world import Stuck, World
 
@@ -55,6 +64,9 @@ def _drive(world: World, seed: int) -> None:
     if shape.changes:
         load |= {f"lengthen{n}": partial(clients.lengthen, world) for n in range(3)}
         faults["faults0"] = change_coordinators.Episodes(world)
+    if shape.standby:
+        load["backups"] = partial(backups.back_up, world)
+        faults["faults1"] = planned.Episodes(world)
     if not shape.has_host_faults:
         del faults["faults1"]
     with _repeating(world, load, seed), _repeating(world, faults, seed):
@@ -90,7 +102,8 @@ def _read_back(world: World) -> None:
 
 def _spares_ready(world: World) -> bool:
     status = world.api.current("/v1/status")
-    return bool(status) and len(status["ready_spares"]) == world.cluster.shape.spares
+    shape = world.cluster.shape
+    return bool(status) and len(status["ready_spares"]) == shape.spares - shape.standby * shape.pp
 
 
 def _watch(world: World) -> None:

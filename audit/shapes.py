@@ -23,6 +23,7 @@ class Shape:
     has_host_faults: bool = True
     # Its coordinators are added, moved and retired, and its ledger grows long enough to be trimmed.
     changes: bool = False
+    standby: int = 0  # with any, an operator's planned work takes the place of most host faults
 
     @property
     def has_defaults(self) -> bool:
@@ -38,7 +39,9 @@ class Shape:
         return [f"spare{n}" for n in range(self.spares)]
 
     def tables(self) -> dict[str, dict[str, Any]]:
-        job = {key: getattr(self, key) for key in ("pp", "dp", "ranks_per_host", "layout")}
+        job = {
+            key: getattr(self, key) for key in ("pp", "dp", "ranks_per_host", "layout", "standby")
+        }
         job |= {"elastic": self.script == "elastic"}
         # Generous, so that a busy machine is not itself a fault.
         timing = {"step_s": 1, "collective_timeout_s": self.timeout_s, "resync_s": 20}
@@ -58,6 +61,7 @@ FULL = (
     Shape("changing", 3, pp=2, dp=3, spares=3, sit_out=True, changes=True),
     Shape("defaults", 3, pp=2, dp=3, spares=3, sit_out=True, timeout_s=600),
     Shape("unchanged", 3, pp=1, dp=4, spares=3, sit_out=True, timeout_s=600, script="unchanged"),
+    Shape("planned", 3, pp=1, dp=2, spares=5, sit_out=True, standby=1),
     Shape("healthy", 3, 2, 3, 1, sit_out=True, timeout_s=600, has_host_faults=False, changes=True),
 )
 SHORT = Shape("short", coordinators=3, pp=1, dp=2, spares=1)

@@ -23,6 +23,7 @@ class World:
         self.history = History(folder / "history.jsonl")
         self.cluster = Cluster(shape, folder)
         needs = ["dwindled"] * bool(shape.coordinators) + ["barred"] * shape.has_host_faults
+        needs = ["dwindled", "backup", "rolled back"] if shape.standby else needs
         needs += ["departed", "behind a trim"] * shape.changes
         self.history.note(
             "goal",
@@ -35,6 +36,7 @@ class World:
         self.api = Api(urls, self.history)
         self.ranks = Ranks(folder / "agents", self.history)
         self.short = short
+        self.replicas = shape.dp + shape.standby  # that the job is to have
         self.stuck = threading.Event()
         self.burst = threading.Event()
         # Held while a host's agent is being killed or frozen, so that two faults don't both do it.
@@ -81,14 +83,15 @@ class World:
         """Every rank is up, every host has just applied a step, and a majority says so too."""
         shape = self.cluster.shape
         status = self.api.current("/v1/status")
-        if not status or status["training"] != shape.dp or status["condition"] != "training":
+        if not status or status["training"] != self.replicas or status["condition"] != "training":
             return False
         since_s, stepped = time.time(), self.ranks.stepped_at_s
         time.sleep(1)
         live = self.ranks.live()
         moving = [r for r in live if stepped.get((r.rank, r.generation), 0) > since_s + 0.5]
         # Only a host's first rank logs its steps.
-        return len(moving) >= len(shape.hosts) and len(live) == shape.pp * shape.dp
+        ranks = shape.pp * self.replicas
+        return len(moving) >= ranks // shape.ranks_per_host and len(live) == ranks
 
     def repaired(self, node: str) -> bool:
         """It has caught up, and knows of no evidence that it lacks."""

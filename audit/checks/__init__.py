@@ -11,6 +11,7 @@ from audit.checks import (
     harm,
     ledger,
     members,
+    planned,
     plans,
     progress,
     timing,
@@ -43,6 +44,9 @@ CHECKS: tuple[Callable[[Record], Iterator[str]], ...] = (
     plans.removals,
     plans.restores,
     plans.paused,
+    planned.moves,
+    planned.rollbacks,
+    planned.backups,
     fencing.starts,
     fencing.fencing,
     fencing.state,
@@ -100,5 +104,6 @@ def counts(notes: list[Note]) -> collections.Counter[str]:
     total.update(f"coordinators: {e.record['verb']}" for e in record.typed("Coordinators"))
     total.update(f"behind a trim: {note['disk']} disk" for note in record.of("behind a trim"))
     total["stalls that ended after their verdict"] = len(record.of("stall ended"))
+    total["backups confirmed"] = sum(not note["code"] for note in record.of("backup"))
     total["zombie ranks"] = len(record.of("zombie"))
     return total

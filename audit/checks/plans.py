@@ -39,6 +39,27 @@ def _dependents(record: Record, entry: Entry, resumed: Collection[str] = ()) -> 
     return followed.union(*(replicas_at(record.job, place) for place in held))
 
 
+def _evicted(record: Record, entry: Entry) -> set[int]:
+    """The replicas on hosts that an operator had evicted before it, and not released."""
+    hosts: set[str] = set()
+    for earlier in record.entries[: entry.slot]:
+        if earlier.record["type"] == "Evict":
+            hosts.update(earlier.record["hosts"])
+        elif earlier.record["type"] == "Release":
+            hosts.difference_update(earlier.record["hosts"])
+    held = (place for place, host in enumerate(entry.before) if host in hosts)
+    return {replica for place in held for replica in replicas_at(record.job, place)}
+
+
+def _resized(record: Record, entry: Entry) -> set[int]:
+    """Those between the job's last size and the one that an operator had asked for."""
+    standby, earlier = record.job.get("standby", 0), record.entries[: entry.slot]
+    asked = [e.record["size"] for e in earlier if e.record["type"] == "Resize" and e.request_id]
+    sizes = [e.plan["size"] + standby for e in earlier if e.plan and e.plan.get("size")]
+    before = sizes[-1] if sizes else record.job["dp"]
+    return set(range(*sorted((before, asked[-1] + standby)))) if asked else set()
+
+
 def _walk(record: Record) -> Iterator[tuple[Entry, set[int], set[int]]]:
     """Each plan, with the replicas that were parked, and healing, just before it."""
     parked: set[int] = set()
@@ -70,7 +91,12 @@ def scope(record: Record) -> Iterator[str]:
         if plan["scope"] == "full":
             continue
         needed = _dependents(record, entry)
-        allowed = {"refill": parked, "stalled_healing": healing}.get(plan["trigger"], needed)
+        allowed = {
+            "refill": parked,
+            "stalled_healing": healing,
+            "eviction": needed | _evicted(record, entry),
+            "resize": _resized(record, entry),
+        }.get(plan["trigger"], needed)
         touched = set(plan["replicas"]) | set(plan["parked"]) - parked
         moved = {r for place in plan["moves"] for r in replicas_at(record.job, int(place))}
         if extra := (touched | moved - parked) - allowed:
@@ -197,6 +223,7 @@ def restores(record: Record) -> Iterator[str]:
             _, recorded = entry.record["checkpoint"]
         elif entry.plan and entry.plan["scope"] == "full":
             epoch, (_, step) = entry.plan["epoch"], entry.plan["restore"] or (0, 0)
+            recorded = step if entry.plan.get("is_rollback") else recorded
             if step < recorded:
                 yield f"epoch {epoch} loads step {step}, though the ledger holds step {recorded}"
             steps = [n["step"] for n in record.of("step") if n["generation"] == epoch]

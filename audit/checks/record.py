@@ -98,8 +98,10 @@ class Record:
             record = value["record"]
             if record["type"] == "Begin":
                 self.job, holders = record["job"], record["job"]["hosts"]
-            after = list(holders)
-            for place, host in (record.get("plan") or record).get("moves", {}).items():
+            moves = (record.get("plan") or record).get("moves", {})
+            added = max(map(int, moves), default=0) + 1 - len(holders)  # by a resize
+            after = list(holders := [*holders, *[""] * added * bool(moves)])
+            for place, host in moves.items():
                 after[int(place)] = host
             at_s = value["wall_ns"] / 1e9
             entries.append(Entry(slot, at_s, value["request_id"], record, holders, after))

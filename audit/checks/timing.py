@@ -28,7 +28,7 @@ def least_s(record: Record, verdict: dict, finding: dict) -> float:
 
 def _has_a_cause(record: Record, plan: dict) -> bool:
     rulings = filter(None, map(record.incidents.get, plan["incidents"]))
-    is_asked_for = plan["trigger"] in ("operator", "eviction")
+    is_asked_for = plan["trigger"] in ("operator", "eviction", "resize")
     return is_asked_for or any(
         each.record["verdict"]["hosts"] or recurring_ranks(each.record["verdict"])
         for each in rulings

@@ -51,6 +51,12 @@ class Doctor:
         self.record(3, "Coordinators", members=["members", list(left), 0, {}])
         self.entry(3).update(request_id="coordinators/x")
 
+    def back_up(self, code=0, slots=5, **held):
+        records = [[slot, self.entry(slot)["wall_ns"]] for slot in range(slots)]
+        held = {"records": records, "events": list(self.last("stored")["events"])} | held
+        note = {"kind": "backup", "node": "c0", "sent_s": 60, "at_s": 61, "code": code}
+        self.notes.append(note | {"held": held})
+
     def unchanged(self):
         self.entry(0)["record"]["job"].update(elastic=False)
 
@@ -178,6 +184,21 @@ LIES = {
         [n.update(step=3) for n in d.notes if n["kind"] == "step" and n["epoch"] == 2],
         [n.update(at_s=5) for n in d.notes if n["kind"] == "step" and n["epoch"] == 0],
     ),
+    "moves: trained 2 batches": lambda d: d.notes.append(
+        {"kind": "moved", "from_s": 38, "at_s": 40, "seats": 3}
+    ),
+    "rollbacks: where None was asked for": lambda d: d.plan(4, restore=[0, 5], is_rollback=True),
+    "rollbacks: where 5 was asked for": lambda d: d.last("action")["body"].update(step=5),
+    "rollbacks: ['b'] were deleted": lambda d: d.notes.extend(
+        [
+            {"kind": "rolled back", "at_s": 38, "checkpoints": ["a", "b"]},
+            {"kind": "folder", "at_s": 40, "checkpoints": ["a", "c"]},
+        ]
+    ),
+    "backups: has other records": lambda d: d.back_up(records=[[0, 1]]),
+    "backups: lacks 2 records": lambda d: d.back_up(slots=3),
+    "backups: events": lambda d: d.back_up(events=[]),
+    "backups: no backup succeeded": lambda d: d.back_up(code=1),
     "paused: epoch 1": lambda d: d.entry(1).update(record={"type": "Pause"}),
     "starts: twice": lambda d: d.add("rank_start"),
     "starts: no plan": lambda d: d.add("rank_start", generation=1),
@@ -283,7 +304,11 @@ LIES = {
 
 
 def test_a_sound_history_has_no_violation():
-    assert checks.violations(sound.history()) == []
+    doctor = Doctor()
+    assert checks.violations(doctor.notes) == []
+    doctor.back_up()
+    doctor.notes.append({"kind": "moved", "from_s": 38, "at_s": 40, "seats": 2})
+    assert checks.violations(doctor.notes) == []
 
 
 @pytest.mark.parametrize("lie", LIES)
