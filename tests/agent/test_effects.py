@@ -151,7 +151,7 @@ def test_users_who_share_a_data_folder_each_have_their_own_in_it(tmp_path, monke
 
 
 def test_a_log_line_that_cannot_be_written_ends_nothing():
-    code = "from firstfault.cli.logfmt import log_to_stderr as f; f(); import structlog as s; s.get_logger().error('x')"
+    code = "from firstfault.logfmt import log_to_stderr as f; f(); import structlog as s; s.get_logger().error('x')"
     with open("/dev/full", "wb") as full:
         assert subprocess.run([sys.executable, "-c", code], stderr=full).returncode == 0
 

@@ -1,8 +1,9 @@
+import re
 import tomllib
 
 import pytest
 
-from firstfault.config.cluster import Config, load_config
+from firstfault.config.cluster import Config, NetworkTable, load_config
 from firstfault.config.job import load_job
 from firstfault.config.loading import ConfigError, validate
 from firstfault.config.writing import dump_toml
@@ -156,3 +157,11 @@ def test_an_unchanged_script_gets_only_the_restarts_and_the_timer_that_are_asked
     path.write_text(f'[job]\nhosts = "h0"\n{tables}')
     job = load_job(path)
     assert (job.policy.max_full_restarts, job.timing.collective_timeout_s) == (restarts, timeout_s)
+
+
+def test_any_hosts_name_gives_a_dns_label_of_its_own():
+    network = NetworkTable(host_address="{label}.hosts")
+    hosts = ["gpu-1", "gpu.1", "GPU-1", "10.0.0.1", "a" * 63, "a" * 64, "a" * 65]
+    names = [network.probe_address(host).host for host in hosts]
+    assert names[0] == "gpu-1.hosts" and len(set(names)) == len(hosts)
+    assert all(re.fullmatch(r"[a-z0-9-]{0,62}[a-z0-9]\.hosts", name) for name in names)

@@ -146,3 +146,15 @@ def test_a_gauge_that_a_lost_disk_may_have_known_gets_a_released_host_tested(his
     driver.wait(1)
     assert driver.beat.broken != is_in_doubt
     assert not is_in_doubt or (COVERED, 2) in [(each.kind, each.slot) for each in driver.events()]
+
+
+def test_lifting_one_eviction_clears_nothing_else():
+    site = Site.training()
+    site.ask(records.Evict(("spare0", "spare1"), "a cordon"))
+    site.post("spare0")
+    site.wait(2)
+    site.ask(records.Evict(("spare0",), "a new fan"))
+    site.ask(records.Release(("spare0", "spare1"), eviction="a cordon"))
+    reasons = site.state.standings.reasons
+    assert [each.kind for each in reasons["spare0"]] == ["record", "eviction"]
+    assert "spare1" not in reasons and not site.state.released

@@ -138,7 +138,7 @@ def test_a_sites_token_is_not_sent_to_the_runs_own_coordinator(run, monkeypatch)
 
 def test_a_reader_that_stalls_holds_up_no_one_who_logs():
     code = """
-from firstfault.cli.logfmt import log_to_stderr
+from firstfault.logfmt import log_to_stderr
 log_to_stderr()
 import structlog
 for _ in range(20_000):

@@ -1,7 +1,9 @@
 """An operator's planned work in virtual time. The checker judges every run too."""
 
 from collections import defaultdict
+from functools import partial
 from itertools import groupby, pairwise
+from types import SimpleNamespace
 
 import pytest
 
@@ -94,6 +96,14 @@ def test_with_no_standby_the_plan_comes_with_the_request():
     outcome, ran = played(fault("maintenance", "h0", "h2", for_s=6), job={"standby": 0})
     assert [each.plan.replicas for each in recorded(ran, records.Evict)] == [(0, 1)]
     assert 2 in outcome.step_batches and not outcome.final.aside
+
+
+def test_an_eviction_that_cannot_wait_takes_no_turn(monkeypatch):
+    asked = SimpleNamespace(**vars(records) | {"Evict": partial(records.Evict, now=True)})
+    monkeypatch.setattr("firstfault.sim.physical.operator.records", asked)
+    scenario = scene(fault("maintenance", "h0"), job=JOB)
+    (made,) = recorded(Run(scenario, run(scenario)), records.Evict)
+    assert made.plan.replicas == (0,)
 
 
 def test_a_host_that_hangs_is_not_waited_for():

@@ -6,5 +6,5 @@ read, screens, operate             ask a cluster, and tell it
 replay, analyze                    verdicts with no cluster
 sim/                               simulated jobs
 bench/                             measurements
-options, connect, render, logfmt   what they share
+options, connect, render           what they share
 """

@@ -4,8 +4,8 @@ from pathlib import Path
 
 import click
 
-from firstfault.cli.logfmt import log_to_stderr
 from firstfault.cli.options import cluster_file_option, plain_errors
+from firstfault.logfmt import log_to_stderr
 
 
 @click.command(context_settings={"allow_interspersed_args": False})

@@ -7,10 +7,10 @@ from pathlib import Path
 import click
 import structlog
 
-from firstfault.cli.logfmt import log_to_stderr
 from firstfault.cli.options import cluster_file_option, plain_errors
 from firstfault.config.cluster import Config, load_config
 from firstfault.coordinator.process import CoordinatorError, MustStartAgain, run_coordinator
+from firstfault.logfmt import log_to_stderr
 
 name_option = click.option(
     "--name", help="Which of its coordinators this is. Not needed if it has only one."

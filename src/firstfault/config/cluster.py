@@ -1,5 +1,7 @@
 """A cluster's file. Every coordinator, agent and operator reads the same one."""
 
+import re
+import zlib
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated, Any
@@ -85,6 +87,12 @@ class RetentionTable(Table):
     ledger_gib: float = Field(default=10.0, gt=0, le=MAX_GIB)
 
 
+def dns_label(host: str) -> str:
+    """The name itself, if it is one label. Otherwise a digest keeps it apart from similar ones."""
+    label = re.sub("[^a-z0-9]", "-", host.lower())[:63].rstrip("-")
+    return host if label == host else f"{label[:54]}-{zlib.crc32(host.encode()):08x}"
+
+
 class NetworkTable(Table):
     """Where hosts reach each other on the training network."""
 
@@ -93,12 +101,16 @@ class NetworkTable(Table):
     addresses: dict[Name, Annotated[str, AfterValidator(_endpoint)]] = Field(default_factory=dict)
 
     def probe_address(self, host: str) -> Address:
-        text = self.addresses.get(host) or self.host_address.replace("{host}", host)
+        text = self.addresses.get(host) or self._by_pattern(host)
         return parse_address(text, self.probe_port)
+
+    def _by_pattern(self, host: str) -> str:
+        text = self.host_address.replace("{host}", host)
+        return text.replace("{label}", dns_label(host)) if "{label}" in text else text
 
     def problems(self) -> Iterator[tuple[str, str]]:
         try:
-            parse_address(self.host_address.replace("{host}", "h0"), self.probe_port)
+            parse_address(self._by_pattern("h0"), self.probe_port)
         except ValueError as error:
             yield "host_address", f"{error}; {{host}} stands for a host's name"
 

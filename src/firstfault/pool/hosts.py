@@ -132,6 +132,8 @@ class Hosts:
                 self._conclude(record, wall_ns)
             case records.Release(incident=int(number)):
                 standings.withdraw(record.hosts, number)
+            case records.Release(eviction=reason) if reason:
+                standings.lift(record.hosts, reason)
             case records.Release():
                 standings.release(record.hosts)
                 self._forget_wishes(record.hosts)

@@ -151,6 +151,13 @@ class Standings:
         self.returned_at_ns[host] = wall_ns
         heapq.heappush(self._ageing, (wall_ns, host))
 
+    def evictions_for(self, host: str, text: str) -> list[Reason]:
+        return [reason for reason in self.of(host, "eviction") if reason.text == text]
+
+    def lift(self, hosts: Iterable[str], text: str) -> None:
+        for host in hosts:
+            self._remove([host], self.evictions_for(host, text).__contains__)
+
     def release(self, hosts: Iterable[str]) -> None:
         for host in hosts:
             self._set(host, [])

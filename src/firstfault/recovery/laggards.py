@@ -136,7 +136,7 @@ class Laggards:
             for upset in (each[-1] for each in self.upsets.values() if not each[-1].out_ns):
                 if upset.record.replicas[0] in record.replicas:
                     upset.out_ns = entry.wall_ns - upset.wall_ns
-        elif (isinstance(record, records.Release) and record.incident is None) or (
+        elif (isinstance(record, records.Release) and not (record.incident or record.eviction)) or (
             isinstance(record, records.Note) and record.topic == SHARED
         ):
             self.upsets = {h: each for h, each in self.upsets.items() if h not in record.hosts}

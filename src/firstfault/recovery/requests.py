@@ -56,6 +56,9 @@ def resolve(
             _refuse("the job does not know", (h for h in request.hosts if h not in state.known))
             placed = (host for host in request.hosts if state.running and host in state.places)
             _refuse("first evict", (host for host in placed if not _holds_in_name(host, state)))
+        case records.Release(eviction=reason) if reason:
+            evicted = state.standings.evictions_for
+            _refuse("not evicted for that:", (h for h in request.hosts if not evicted(h, reason)))
         case records.Release():
             named = {host for incident in state.held() for host in incident.verdict.hosts}
             broken = {host for host, beat in roster.beats.items() if beat.broken}
@@ -91,7 +94,7 @@ def resolve(
             holders = [host for host in request.hosts if host in state.places]
             waits = may_need_a_save(state, plan) or would_go_unheard(roster, plan, now_s)
             waits &= not state.paused
-            if go_in_turn(state) and _can_wait(plan, holders, planner):
+            if go_in_turn(state) and not request.now and _can_wait(plan, holders, planner):
                 waits = True
             if waits or not holders or is_worth_a_wait(state, roster, plan, holders, now_s):
                 plan = None

@@ -133,6 +133,7 @@ class Status(Struct, frozen=True, kw_only=True):
     attention: tuple[str, ...]  # what needs an operator now
     notes: tuple[str, ...]  # what can wait
     held: str = ""  # why, if the condition is "held"
+    ended: str = ""  # how, if the condition is "ended": as `records.End` says
     failure: str = ""  # why, if the job ended as failed
     slot: int
     epoch: int
@@ -371,7 +372,7 @@ class Action(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     hosts: tuple[str, ...] = ()  # names or hostlists
     # For `start`: a job file's [job] table, with `timing` and `policy` in it. Else the last job.
     job: dict[str, Any] | None = None
-    now: bool = False  # for `stop`: with no new checkpoint
+    now: bool = False  # for `stop`: with no new checkpoint; for `evict`: not in turn
     failure: Annotated[str, Meta(max_length=2000)] = ""  # for `stop`: end it at once, as failed
     fresh: bool = False  # for `start`: from step 0 instead of the latest checkpoint
     # For `start`: the digest of the command that every agent must have, if it matters.
@@ -379,6 +380,8 @@ class Action(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     replicas: Annotated[int, Meta(ge=0, le=1 << 21)] = 0  # for `resize`, less the standbys
     step: Annotated[int, Meta(ge=0, lt=1 << 62)] = 0  # for `rollback`
     absent_lost: bool = False  # for `recover`: give up what only the absent coordinators hold
+    # For `release`: lift only the evictions that gave this reason.
+    eviction: Annotated[str, Meta(max_length=2000)] = ""
 
 
 class Change(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -48,6 +48,7 @@ def status(
         + planned.headline(state),
         attention=(*_attention(state, live, quorum, stores), *_orphans(history.orphans)),
         held=live.blocked.reason if live and live.blocked and condition == "held" else "",
+        ended=state.ended,
         failure=state.failure,
         notes=tuple(_notes(state, live, quorum, stores)),
         slot=state.slot,

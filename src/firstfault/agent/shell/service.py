@@ -30,7 +30,12 @@ _log = structlog.get_logger()
 
 
 def serve(
-    config_path: Path, host: str | None, spare: bool, command: Sequence[str], user: str = ""
+    config_path: Path,
+    host: str | None,
+    spare: bool,
+    command: Sequence[str],
+    user: str = "",
+    on_start: Callable[[HostAgent, Subprocesses], None] = lambda agent, launcher: None,
 ) -> None:
     """Blocks until SIGTERM or SIGINT. Raises OSError or ValueError if it cannot start."""
     config = load_config(config_path)
@@ -51,7 +56,8 @@ def serve(
     variables = {CONFIG_VARIABLE: str(config_path.absolute())}
     launcher = Subprocesses(config, command, variables, user=paths.user)
     agent = HostAgent(config, name, paths, launcher, spare=spare)
-    uvloop.run(_run(agent, partial(stand_in.post, config_path, name, paths)))
+    post_stand_in = partial(stand_in.post, config_path, name, paths)
+    uvloop.run(_run(agent, post_stand_in, partial(on_start, agent, launcher)))
 
 
 def _keep_apart(user: User, paths: Paths, host: str, config_path: Path) -> None:
@@ -70,7 +76,9 @@ def _keep_apart(user: User, paths: Paths, host: str, config_path: Path) -> None:
         raise ValueError(f"ranks need {path}, and {user.name} cannot read it or a folder above it")
 
 
-async def _run(agent: HostAgent, post_stand_in: Callable[[int], Popen[bytes]]) -> None:
+async def _run(
+    agent: HostAgent, post_stand_in: Callable[[int], Popen[bytes]], on_start: Callable[[], None]
+) -> None:
     loop, stop, errors = asyncio.get_running_loop(), asyncio.Event(), []
 
     def on_error(_: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
@@ -86,6 +94,7 @@ async def _run(agent: HostAgent, post_stand_in: Callable[[int], Popen[bytes]]) -
     for number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(number, stop.set)
     await agent.start()
+    on_start()  # before the loop turns, so before any adopted rank's exit is judged
     waiting = post_stand_in(agent.probe_descriptor)
     _log.info("agent started", host=agent.host, stand_in=waiting.pid)
     try:

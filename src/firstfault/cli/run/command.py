@@ -21,7 +21,6 @@ from firstfault.agent.shell.launch import Subprocesses
 from firstfault.agent.shell.setup import Paths, host_name
 from firstfault.cli.connect import connect
 from firstfault.cli.console import Console
-from firstfault.cli.logfmt import log_to_stderr
 from firstfault.cli.options import DEFAULT_CONFIG, plain_errors
 from firstfault.cli.run import local, rehearsal
 from firstfault.cli.run.confinement import Confinement, UnconfinedError, confined
@@ -36,6 +35,7 @@ from firstfault.config.loading import validate
 from firstfault.config.writing import dump_toml
 from firstfault.coordinator.api.errors import Rejected, Unreachable
 from firstfault.job.spec import CAUTIOUS_TIMING, MAX_RANKS, NO_TIMER_S, Policy
+from firstfault.logfmt import log_to_stderr
 from firstfault.rank.rehearsal import VARIABLE as REHEARSAL_VARIABLE
 from firstfault.rank.rehearsal import Scratch
 from firstfault.store.disk import open_private
