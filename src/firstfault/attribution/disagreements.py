@@ -8,6 +8,7 @@ from operator import attrgetter
 
 from msgspec import structs
 
+from firstfault.attribution import overlap
 from firstfault.attribution.bundle import MISMATCH, has_disagreed
 from firstfault.attribution.case import Case, name_hosts, name_ranks, outcome_for
 from firstfault.attribution.graph import Node
@@ -64,7 +65,7 @@ def cycles(case: Case, circle: int) -> Results:
     waiters = [waiter for node in cycle for waiter in node.waiters]
     if not waiters:
         return
-    if not all(map(facts.overdue, waiters)):
+    if not (all(map(facts.overdue, waiters)) and overlap.are_later(facts, waiters, ())):
         hosts, lasted_s = facts.hosts(w.rank for w in waiters), min(map(facts.lasted_s, waiters))
         yield Need(ages=hosts)
         yield Lead((), "ranks wait on each other", hosts, lasted_s)

@@ -1,0 +1,41 @@
+"""Rank 3 is in a receive that rank 2 has finished. All the others wait for rank 3."""
+
+import pytest
+from msgspec.structs import replace
+
+from firstfault.attribution import verifier
+from firstfault.evidence.positions import Pause
+from tests.attribution.scene import Scene, dp, recv
+
+
+def stuck(still_s, pauses=(), peer_later_s=0):
+    scene = Scene(timeout_s=600)
+    answered = {f"h{n}": ("answered", 100.0) for n in range(6)}
+    scene.report(3, recv(2, 3), still_s=still_s, probes=answered)
+    scene.report(2, recv(3, 2), done=[recv(2, 3)], still_s=2.0, pauses=pauses, probes=answered)
+    scene.events[-1] = replace(scene.events[-1], hlc=peer_later_s * 10**9)
+    for rank in (0, 4, 1, 5):
+        scene.report(rank, dp(rank % 2), still_s=still_s, probes=answered)
+    return scene
+
+
+@pytest.mark.parametrize(
+    ("still_s", "answer"), [(54, None), (60, None), (63, ("attributed", "h3"))]
+)
+def test_its_wait_must_have_outlasted_its_peers_pause(still_s, answer):
+    assert stuck(still_s, (Pause(8, 4, 59.0, ago_s=2.0),)).answer() == answer
+
+
+def test_a_pause_from_before_its_wait_excuses_nothing():
+    assert stuck(54, (Pause(7, 4, 59.0, ago_s=70.0),)).answer() == ("attributed", "h3")
+
+
+@pytest.mark.parametrize(("later_s", "answer"), [(1, ("attributed", "h3")), (5, None)])
+def test_its_report_must_be_later_than_its_peers_last_move(later_s, answer):
+    assert stuck(54, peer_later_s=later_s).answer() == answer
+
+
+def test_the_verifier_rejects_a_wait_that_its_controls_pause_explains():
+    (finding,) = stuck(54).verdict().findings
+    evidence = verifier.Evidence(stuck(54, (Pause(8, 4, 59.0, ago_s=2.0),)).bundle())
+    assert verifier.objection(finding, evidence) == "its control's pause explains its whole wait"
