@@ -75,7 +75,7 @@ def all_right(done, at):
 @pytest.mark.parametrize(("hosts", "others"), [(2, 3), (3, 1)])
 def test_each_replica_writes_a_slice_and_another_number_resumes(job, tmp_path, hosts, others):
     assert all_right(job(SCRIPT, 14, hosts=hosts), at=0)
-    assert saved(tmp_path) == {10: hosts, 14: 0}
+    assert saved(tmp_path) == {10: hosts, 14: hosts}
     folder = tmp_path / "checkpoints/lineage-0"
     assert (folder / "step-10/shard-0").stat().st_size < 10_000
     shutil.rmtree(folder / "step-14")
@@ -121,9 +121,14 @@ def test_a_twin_whose_storage_hangs_holds_up_neither_training_nor_checkpoints(jo
     assert [slices for step, slices in saved(tmp_path).items() if step < 29] == [0]
 
 
-def test_a_loop_that_ends_at_that_very_step_is_saved_whole(job, tmp_path):
-    assert all_right(job(SCRIPT, 19, "no room", "breaks"), at=0)
+def test_at_a_loops_end_the_writer_writes_the_slice_that_a_twin_cannot(job, tmp_path):
+    assert all_right(job(SCRIPT, 19, "no room", "breaks"), at=0) and saved(tmp_path) == {10: 2}
     assert all_right(job(SCRIPT, 10), at=10)
+
+
+def test_and_the_slice_of_a_twin_whose_last_update_was_wrong(job, tmp_path):
+    assert all_right(job(SCRIPT, 10, "flips", hosts=3), at=0)
+    assert all_right(job(SCRIPT, 10, hosts=1), at=10)
 
 
 def test_a_slice_that_its_neighbour_does_not_hold_alike_is_never_loaded(job, tmp_path):
@@ -139,6 +144,6 @@ def test_an_error_in_no_slice_that_it_hashes_is_healed_at_the_next_vote(job, tmp
     )
     done = job(script, 14, "flips", hosts=3)
     assert "replica 1 differed from its twins after 10 steps" in done.output
-    assert all_right(done, at=0) and saved(tmp_path) == {10: 3, 14: 0}
+    assert all_right(done, at=0) and saved(tmp_path) == {10: 3, 14: 3}
     shutil.rmtree(tmp_path / "checkpoints/lineage-0/step-14")
     assert all_right(job(SCRIPT, 10, hosts=1), at=10)

@@ -50,13 +50,14 @@ class Disk:
         with self._written(path, write) as temporary:
             self.link(temporary, path)
 
-    def add(self, folder: str, write: Callable[[BinaryIO], str]) -> None:
+    def add(self, folder: str, write: Callable[[BinaryIO], str]) -> str:
         """Under the name that `write` returns. Whoever relies on that name must `sync` it."""
         with self._temporary(self.root / folder) as (file, temporary):
             name = write(file)
             file.flush()
             os.fsync(file.fileno())
             self.link(temporary, f"{folder}/{name}", syncs=False)
+        return name
 
     def replace(self, path: str, write: Stream) -> None:
         """A reader finds the old file or the new one, and never none."""

@@ -37,7 +37,7 @@ from firstfault.torch.checkpoints.by_name import OtherModel
 from firstfault.torch.checkpoints.foreign import Foreign, StartFrom
 from firstfault.torch.checkpoints.gathering import Ring
 from firstfault.torch.checkpoints.loading import Damaged, Sliced
-from firstfault.torch.checkpoints.slices import Division, Index
+from firstfault.torch.checkpoints.slices import Division, Index, Shared
 from firstfault.torch.checkpoints.slicing import STORAGE_S, Slicing
 from firstfault.torch.checkpoints.staging import Staging
 from firstfault.torch.refusal import RefusalError, is_of_the_host
@@ -293,7 +293,13 @@ class Checkpoints:
             self._begin(lambda: self._prune(view))
 
     def save(
-        self, view: View, step: int, state: Callable[[], Snapshot], is_last: bool, by_break: bool
+        self,
+        view: View,
+        step: int,
+        state: Callable[[], Snapshot],
+        is_last: bool,
+        by_break: bool,
+        shared: Shared | None = None,
     ) -> None:
         """Tells the driver once it is done. After a loop's last, there is nothing to go on with."""
         self._end_task()
@@ -303,10 +309,13 @@ class Checkpoints:
             return self._runtime.tell(self._runtime.driver.saved, step, True)
         own, self._begun_step = state(), step
         copy = None if is_last else self._staging.copy(own)
+        write: Stream = (copy or own).write
+        if shared and is_last:
+            write = self.slicing.at_rest(view, step, shared, own)
         if copy is None and self._runtime.driver.is_cleared(step):
             with self.on_storage():
-                return self._save(view, step, own.write, by_break)
-        write = partial(self._write_and_hold, view, step, (copy or own).write)
+                return self._save(view, step, write, by_break)
+        write = partial(self._write_and_hold, view, step, write)
         self._begin(lambda: self._save(view, step, write, by_break))
         if copy is None:
             self.wait()
@@ -339,6 +348,7 @@ class Checkpoints:
     def finish(self, view: View) -> None:
         """Before the process exits, so that the job leaves no more than it was to keep."""
         self._end_task()
+        self.slicing.wait()
         self._is_at_an_end = False
         self._prune(view)
         deadline_s = time.monotonic() + RECORD_WAIT_S

@@ -7,6 +7,7 @@ names, and holds all else that the checkpoint's writer has.
 """
 
 from collections.abc import Collection, Iterable, Mapping, Sequence
+from itertools import repeat
 from typing import BinaryIO, NamedTuple
 
 import msgspec
@@ -107,15 +108,26 @@ class Shared:
         writers = tuple(replicas[: min(size // LEAST_BYTES, MOST_SLICES)])
         self.division = Division(writers, list(map(Slot.of, paths, self._tensors)))
 
+    def all_slices(self) -> list[tuple[list[torch.Tensor], Name]]:
+        """As `slice_of` gives each in a twin that holds the same."""
+        writers = self.division.writers
+        cut = [[*parts(self._tensors, at, len(writers)).values()] for at in range(len(writers))]
+        hashes = self._hashes(cut)
+        names = map(Name, map(str, writers), hashes, [*hashes[1:], hashes[0]], repeat(""))
+        return list(zip(cut, names, strict=True))
+
     def slice_of(self, replica: int) -> tuple[list[torch.Tensor], Name] | None:
         """Its tensors, and its name but for the digest. None if those are not finite."""
         count, place = len(self.division.writers), self.division.writers.index(replica)
         own, following = (parts(self._tensors, at % count, count) for at in (place, place + 1))
         if not skeleton.are_finite(p for at, p in own.items() if self._paths[at] in self.finite):
             return None
+        hashes = self._hashes([[*own.values()], [*following.values()]])
+        return [*own.values()], Name(str(replica), hashes[0], hashes[1], "")
+
+    def _hashes(self, cut: Iterable[list[torch.Tensor]]) -> list[str]:
         mark = self.division.mark
-        hashes = (f"{mark}{checksums.of_all([*each.values()]):016x}" for each in (own, following))
-        return [*own.values()], Name(str(replica), next(hashes), next(hashes), "")
+        return [f"{mark}{checksums.of_all(each):016x}" for each in cut]
 
 
 def parts(tensors: Sequence[torch.Tensor], place: int, count: int) -> dict[int, torch.Tensor]:

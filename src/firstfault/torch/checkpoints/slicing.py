@@ -1,7 +1,10 @@
 """A rank's part in a save in slices: writing its own, and for a writer, awaiting its twins'.
 
-Such a save is only an attempt. If it fails, a rank asks with its next vote for another. Whoever
-needs that very step, as at a stop, has the driver ask again, and the writer then saves it whole.
+Within a loop, such a save is only an attempt. If it fails, a rank asks with its next vote for
+another. Whoever needs that very step has the driver ask again.
+
+At a loop's end the writer's state stands still, so it depends on no twin. It takes those of their
+slices that are its own state's, and writes the rest itself.
 """
 
 import enum
@@ -15,6 +18,7 @@ import torch
 import xxhash
 
 from firstfault.job.view import View
+from firstfault.rank.disk import Stream
 from firstfault.rank.folder import Folder
 from firstfault.rank.lineages import Unusable
 from firstfault.torch.checkpoints.slices import Differ, Division, Index, Name, Shared
@@ -28,6 +32,7 @@ STORAGE_S = 600.0  # for one rank to write or read its shard
 PATIENCE_S, SLOWEST_BYTES_PER_S = 10.0, 20e6
 # A twin that has come to a second save since has written its slice of the first, or never will.
 MOST_AWAITED = 2
+LOOKS = 20  # for twins' slices at a loop's end, over as long again as the writer's own took
 
 
 class Again(enum.IntEnum):
@@ -52,6 +57,7 @@ class Slicing:
         self._folder, self._runtime = folder, runtime
         self._staging = Staging(runtime.job.ranks_per_host)
         self._thread, self._patient_until_s = threading.Thread(), 0.0
+        self._took_s = 0.0  # to write its latest
         self._has_lost_a_twin = False  # in the latest that it has awaited
         self.awaited: list[Awaited] = []  # the oldest first
         self.again = Again.NO
@@ -59,22 +65,36 @@ class Slicing:
 
     # In each twin.
 
-    def write(self, view: View, step: int, shared: Shared) -> None:
+    def write(self, view: View, step: int, shared: Shared, is_needed: bool = True) -> None:
         """Training waits for the write only if the host has no room for a copy."""
+
+        def fail(why: str) -> None:
+            if is_needed:
+                self._fail(step, why)
+
+        def write(name: Name, tensors: Sequence[torch.Tensor]) -> None:
+            began_s = time.monotonic()
+            try:
+                self._write(view, step, name, tensors)
+            except (OSError, Unusable) as error:
+                fail(f"replica {name.replica} could not write its own: {error}")
+            self._took_s = time.monotonic() - began_s
+
         if (replica := self._runtime.replica) not in shared.division.writers:
             return self._staging.release()
         if not self.wait():
-            return self._fail(step, f"replica {replica} is still writing its last slice")
+            return fail(f"replica {replica} is still writing its last slice")
         if (found := shared.slice_of(replica)) is None:
-            return self._fail(step, "some of its values are not finite")
+            return fail("some of its values are not finite")
         tensors, name = found
         if (copies := self._staging.copy_of(tensors)) is None:
             with self._runtime.tracker.long_section(STORAGE_S):
-                return self._write(view, step, name, tensors)
+                return write(name, tensors) if is_needed else None
         size = sum(each.nbytes for each in copies)
         self._patient_until_s = time.monotonic() + PATIENCE_S + size / SLOWEST_BYTES_PER_S
-        work = partial(self._write, view, step, name, copies)
-        self._thread = threading.Thread(target=work, name="slice", daemon=True)
+        self._thread = threading.Thread(
+            target=write, args=[name, copies], name="slice", daemon=True
+        )
         return self._thread.start()
 
     def wait(self) -> bool:
@@ -84,7 +104,7 @@ class Slicing:
                 self._thread.join(max(self._patient_until_s - time.monotonic(), 0))
         return not self._thread.is_alive()
 
-    def _write(self, view: View, step: int, name: Name, tensors: Sequence[torch.Tensor]) -> None:
+    def _write(self, view: View, step: int, name: Name, tensors: Sequence[torch.Tensor]) -> str:
         def write(file: BinaryIO) -> str:
             hasher = xxhash.xxh3_128()
             for data in map(snapshot.readable, snapshot.pieces(tensors)):
@@ -92,20 +112,40 @@ class Slicing:
                 file.write(data)
             return str(name._replace(digest=hasher.hexdigest()))
 
-        try:
-            self._folder.save_slice(view, step, write)
-        except (OSError, Unusable) as error:
-            self._fail(step, f"replica {name.replica} could not write its own: {error}")
+        return self._folder.save_slice(view, step, write)
 
     # In the checkpoint's writer. Its tasks and its training thread take turns.
+
+    def at_rest(self, view: View, step: int, shared: Shared, state: Snapshot) -> Stream:
+        """What writes the shard's file, while the state stands still."""
+        if (places := shared.division.places_in(state.manifest)) is None:
+            return state.write
+        wanted, listed = shared.all_slices(), dict[Name, str]()
+
+        def is_there(name: Name) -> bool:
+            if name not in listed:
+                found = filter(None, map(Name.parse, self._folder.slices(view, step)))
+                listed.update({each._replace(digest=""): str(each) for each in found})
+            return name in listed
+
+        def write(file: BinaryIO) -> None:
+            self._thread.join(max(self._patient_until_s - time.monotonic(), 0))
+            give_up_s = time.monotonic() + self._took_s
+            for tensors, name in wanted:
+                while not is_there(name) and time.monotonic() < give_up_s:
+                    time.sleep(self._took_s / LOOKS)
+                if name not in listed:
+                    listed[name] = self._write(view, step, name, tensors)
+            index = Index(places, [listed[name] for _, name in wanted])
+            self._write_index(view, step, index, _rest_of(state, places), file)
+
+        return write
 
     def expect(self, view: View, step: int, division: Division, state: Snapshot) -> bool:
         """False if it must save the state whole."""
         if (places := division.places_in(state.manifest)) is None:
             return False
-        sliced = set(places)
-        others = [each for at, each in enumerate(state.tensors) if at not in sliced]
-        rest = memory.stage(Snapshot(state.manifest, others), self._runtime.job.ranks_per_host)
+        rest = memory.stage(_rest_of(state, places), self._runtime.job.ranks_per_host)
         if rest is None:
             return False
         if len(self.awaited) >= MOST_AWAITED:
@@ -114,7 +154,7 @@ class Slicing:
         self.awaited.append(Awaited(view, step, division, places, rest, give_up_s))
         return True
 
-    def look(self, save: Callable[[View, int, Callable[[BinaryIO], None]], bool]) -> None:
+    def look(self, save: Callable[[View, int, Stream], bool]) -> None:
         """Saves the index of each whose slices are all there, and gives up any that is hopeless."""
         for each in list(self.awaited):
             try:
@@ -129,14 +169,12 @@ class Slicing:
         self.has_left_files |= bool(self.awaited)
         self.awaited, self._has_lost_a_twin = [], False
 
-    def _conclude(
-        self, awaited: Awaited, save: Callable[[View, int, Callable[[BinaryIO], None]], bool]
-    ) -> bool:
+    def _conclude(self, awaited: Awaited, save: Callable[[View, int, Stream], bool]) -> bool:
         view, step, division = awaited[:3]
         latest, listed = self._runtime.driver.latest, self._folder.slices(view, step)
         if not (missing := division.missing(listed)):
             index = Index(awaited.places, division.names(listed))
-            if not save(view, step, partial(self._write_index, awaited, index)):
+            if not save(view, step, partial(self._write_index, view, step, index, awaited.rest)):
                 self._fail(step, "its index could not be written")
             self._has_lost_a_twin = False
         elif lost := [each for each in missing if _has_left(each, view, latest)]:
@@ -149,14 +187,21 @@ class Slicing:
             return False
         return True
 
-    def _write_index(self, awaited: Awaited, index: Index, file: BinaryIO) -> None:
-        self._folder.hold_slices(awaited.view, awaited.step, index.names)
+    def _write_index(
+        self, view: View, step: int, index: Index, rest: Snapshot, file: BinaryIO
+    ) -> None:
+        self._folder.hold_slices(view, step, index.names)
         index.write(file)
-        awaited.rest.write(file)
+        rest.write(file)
 
     def _fail(self, step: int, why: str, again: Again = Again.WHOLE) -> None:
         self.again, self.has_left_files = max(again, self.again), True
         self._runtime.say(f"step {step} was not saved in slices, since {why}; the job saves again")
+
+
+def _rest_of(state: Snapshot, places: Sequence[int]) -> Snapshot:
+    sliced = set(places)
+    return Snapshot(state.manifest, [t for at, t in enumerate(state.tensors) if at not in sliced])
 
 
 def _has_left(replica: int, then: View, now: View) -> bool:

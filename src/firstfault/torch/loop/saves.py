@@ -39,7 +39,7 @@ class Saves:
         if len(course.dealt) < 2 or self._vouched_at == course.step:
             return
         with self._point.whole_state():
-            shared = self._shared()
+            shared = None if course.ending or course.step == course.whole_at else self._shared()
             course.is_sliced = course.is_sliced if course.ending else bool(shared)
             if shared:
                 slicing.write(self._driver.view, course.step, shared)
@@ -48,10 +48,19 @@ class Saves:
                 self._vouched_at = course.step
                 vouching.vouch(self._runtime, self._checkpoints, course, self._state)
 
+    def at_the_end(self) -> None:
+        """In every twin that has trained in the loop."""
+        if self.is_due:
+            self.vouch()
+        with self._point.whole_state():
+            if shared := self._shared():
+                step = self._point.course.step
+                self._checkpoints.slicing.write(self._driver.view, step, shared, is_needed=False)
+
     def _shared(self) -> Shared | None:
-        """None if one replica is to save it all. At a loop's end, nothing is to depend on twins."""
+        """None if one replica is to save it all."""
         course, state = self._point.course, self._state
-        if course.ending or course.step == course.whole_at or state.passes_change_weights:
+        if len(course.dealt) < 2 or state.passes_change_weights:
             return None
         replicas = course.seats_now(self._runtime.job) or course.dealt
         shared = Shared(dense(state.without_buffers()), state.built_finite(), replicas)
@@ -88,4 +97,7 @@ class Saves:
             if path := state.not_finite():
                 return self._checkpoints.decline(step, f"{path} is not finite")
             is_left_early = course.ending == "break"
-            self._checkpoints.save(self._driver.view, step, snapshot, is_last, is_left_early)
+            shared = self._shared() if course.ending else None
+            self._checkpoints.save(
+                self._driver.view, step, snapshot, is_last, is_left_early, shared
+            )
