@@ -12,8 +12,9 @@ from firstfault.config.loading import validate
 from firstfault.job.view import View
 from firstfault.rank.run_folder import Assignment
 from firstfault.sim import history as seen
+from firstfault.sim.physical.physics import Physics
 from firstfault.sim.processes import control
-from firstfault.sim.processes.fabric import Fabric
+from firstfault.sim.processes.fabric import Fabric, _Packet, _Parcel
 from firstfault.sim.processes.layout import Layout
 from firstfault.sim.processes.rank import RankShell
 from firstfault.sim.processes.setting import Setting, Surroundings
@@ -78,3 +79,21 @@ def test_a_packs_turns_are_made_up(monkeypatch, tmp_path):
 
 def test_turns_that_take_longer_than_a_pass_can_absorb_still_show(monkeypatch, tmp_path):
     assert min(play(monkeypatch, tmp_path, message_s=0.03)) > STEP_S + 0.5
+
+
+def test_a_message_pays_its_connections_least_delay_whatever_the_senders_clock(monkeypatch):
+    clock, arrivals_s, ahead_s = Clock(), [], 500.0
+
+    async def main():
+        layout = Layout(validate(TABLES, Scenario), [Address("127.0.0.1", 10_000)], packs=1)
+        fabric = Fabric(layout, Physics(layout.scenario), None)
+        fabric.ranks["h0", 0] = lambda message, at_s: arrivals_s.append(at_s)
+        for sent_s, took_s in ((1001.0, 0.05), (1002.0, 0.002), (1003.0, 0.3)):
+            clock.now_s = sent_s + took_s
+            packet = _Packet([("h0", 0)], None, sent_s + ahead_s - 0.1)
+            fabric._receive("connection", _Parcel(sent_s + ahead_s, [packet]))
+            await asyncio.sleep(0)
+
+    monkeypatch.setattr(time, "monotonic", lambda: clock.now_s)
+    asyncio.run(main())
+    assert arrivals_s == pytest.approx([1000.95, 1001.902, 1002.902], abs=0.001)

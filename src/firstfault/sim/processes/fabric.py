@@ -1,8 +1,8 @@
 """The training network, as one process sees it: TCP between processes, a queue within one.
 
 Like TCP over a bad link, it holds what a fault blocks, and delivers it in order afterwards.
-A message arrives as of when its rank sent it, plus its time between processes. So the wait for
-its sender's turn in a pack is not charged to the network.
+A message arrives as of when its rank sent it, plus the least time that its connection has lately
+taken. So waits for a core, at either end or between, are not charged to the network.
 """
 
 import asyncio
@@ -29,6 +29,7 @@ from firstfault.wire.peers import Address, Peer
 
 MAX_UNSENT_BYTES = 64 << 20  # for one peer that is down, frozen or slow
 MAX_DELIVERIES_A_TURN = 64  # so that what they send leaves while the rest are delivered
+MAX_DRIFT = 1e-4  # between two machines' clocks
 REBIND_S = 0.02
 LIMITS = ConnectionLimits(MAX_UNSENT_BYTES, 1e9, 1e12, MAX_UNSENT_BYTES, 1024)
 
@@ -62,6 +63,7 @@ class Fabric:
         self._arrived: deque[_Packet] = deque()
         self._held = Held[tuple[Assignment, Message]](physics, layout.scenario.network.backoff)
         self._last: dict[Connection, _Packet] = {}
+        self._quickest: dict[Connection, tuple[float, float]] = {}  # with when that was
         self._scheduled = False
 
     def attach(self, assignment: Assignment, deliver: Deliver) -> None:
@@ -157,7 +159,11 @@ class Fabric:
             await asyncio.sleep(REBIND_S)  # the GPU's last process is still being killed
 
     def _receive(self, connection: Connection, parcel: _Parcel) -> None:
-        packets, later_s = parcel.packets, time.monotonic() - parcel.sent_s
+        packets, now_s = parcel.packets, time.monotonic()
+        least_s, at_s = self._quickest.get(connection, (inf, now_s))
+        # This holds the difference between the two clocks as well.
+        later_s = min(now_s - parcel.sent_s, least_s + MAX_DRIFT * (now_s - at_s))
+        self._quickest[connection] = later_s, now_s
         for packet in packets:
             packet.at_s += later_s
         self._last[connection] = packets[-1]
@@ -166,6 +172,7 @@ class Fabric:
 
     def _peer_gone(self, connection: Connection) -> None:
         """A rank with a process of its own was killed, and its kernel closed its connections."""
+        self._quickest.pop(connection, None)
         last = self._last.pop(connection, None)
         if last and isinstance(last.message, Chunk | Part) and not self._layout.packs:
             sender = last.message.sender
