@@ -28,7 +28,7 @@ from firstfault.wire.network import Allowed, Connection, Listener, Network, Peer
 from firstfault.wire.peers import Address, Peer
 
 MAX_UNSENT_BYTES = 64 << 20  # for one peer that is down, frozen or slow
-MAX_DELIVERIES_A_TURN = 64  # so that what they send leaves while the rest are delivered
+MAX_DELIVERIES_A_TURN = 256  # so that what they send leaves while the rest are delivered
 MAX_DRIFT = 1e-4  # between two machines' clocks
 REBIND_S = 0.02
 LIMITS = ConnectionLimits(MAX_UNSENT_BYTES, 1e9, 1e12, MAX_UNSENT_BYTES, 1024)
