@@ -61,3 +61,9 @@ def test_the_faults_costs_add_up_to_the_runs_own_goodput():
     assert goodput.share() == pytest.approx(
         goodput.step.plain_s / sum(goodput.step) * (1 - cost_s / calm_s), rel=0.02
     )
+
+
+def test_a_drawn_switch_is_one_racks():
+    base = {"job": {"dp": 8, "hosts_per_rack": 2}}
+    scenario = validate(bench.with_faults(base, ["switch_down"], 1, "none", seed=1), Scenario)
+    assert [len(scenario.racks[word]) for word in scenario.faults[0].target] == [2]
