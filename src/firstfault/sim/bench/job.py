@@ -108,7 +108,7 @@ def with_faults(
 
 def _what(scenario: Scenario, kind: str, host: str) -> dict[str, Any]:
     if kind == "switch_down":
-        return {"target": [next(iter(scenario.fabric.above(host)))]}
+        return {"target": [scenario.fabric.leaf(host)]}
     lasts_s = {
         "slow_link": SLOW_LINK_STEPS * scenario.timing.step_s,
         "storage_wait": STORAGE_LIMITS * scenario.timing.spec().stall_limit_s,
