@@ -61,3 +61,11 @@ def test_a_dead_replica_gets_its_plan_with_its_verdict():
     seen = played(fault("gpu_fatal", "h1"), job=THREE)
     assert seen.plans[0][0].at_s == seen.judgements[0].at_s
     assert not any(isinstance(each.record, records.Withdraw) for each in seen.decisions)
+
+
+def test_a_replica_may_get_another_verdict_while_it_is_withdrawn():
+    at_s = withdrawn_s(played(SLOW, **TABLES, duration_s=12))
+    no_quorum = fault("coord_stall", "all", what="disk_full", at_s=at_s + 0.005, for_s=3)
+    seen = played(SLOW, no_quorum, fault("gpu_fatal", "h1", at_s=at_s + 1), **TABLES, duration_s=20)
+    assert seen.judgements[-1].verdict.claim == "fault" and len(seen.plans) == 1
+    assert not violations(seen)

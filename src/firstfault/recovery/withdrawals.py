@@ -2,10 +2,11 @@
 
 No coordinator is on a step's path, so a plan fences nobody until an agent has heard of it, and
 every agent may be cut off just as it is sent. So such a replica goes in two records. A `Withdraw`
-takes it out of the view, and can be taken back like any sit-out. The plan follows once the agent
-of a replica that stays says that it holds that view, which ranks pass on with every message.
+takes it out of the view, and can be taken back like any sit-out. The plan follows once an agent of
+that replica or of one that stays holds that view, which ranks pass on with every message.
 
-A replica with a dead process or device can finish no step, and gets its plan at once.
+A replica with a dead process or device, or in a mismatch, can finish no step, and gets its plan
+at once.
 """
 
 from collections.abc import Iterator
@@ -14,7 +15,7 @@ from math import inf
 from msgspec.structs import replace
 
 from firstfault import records
-from firstfault.attribution.verdict import Verdict
+from firstfault.attribution.verdict import Finding, Verdict
 from firstfault.effects import Now
 from firstfault.observe.roster import Roster
 from firstfault.records import Plan, Record
@@ -66,7 +67,7 @@ class Withdrawals:
             return []
         able = {each for each in plan.replicas if replicas[each].state in (*IN_VIEW, State.OUT)}
         findings = (f for verdict in self._verdicts(record, plan) for f in verdict.findings)
-        for finding in filter(has_record, findings):
+        for finding in filter(_ends_its_steps, findings):
             ranks = map(state.topology.replica, finding.ranks)
             able -= state.topology.closure(state.replicas_on(finding.hosts).union(ranks))
         able -= {each for each in able if self._is_known_to_be_out(each, staying)}
@@ -87,7 +88,7 @@ class Withdrawals:
         slot, view = self._left_at.get(replica, inf), state.replicas.since(replica)
         return any(
             roster.beats[host].slot >= slot or duty.view >= view
-            for each in staying
+            for each in (replica, *staying)
             for host in self._hosts(each)
             if (duty := roster.duty(host, each, state)) and duty.phase != "down"
         )
@@ -95,3 +96,7 @@ class Withdrawals:
     def _hosts(self, replica: int) -> Iterator[str]:
         state = self._state
         return (state.view.holder(state.job, place) for place in state.topology.places_of(replica))
+
+
+def _ends_its_steps(finding: Finding) -> bool:
+    return has_record(finding) or bool(finding.proof and finding.proof.shape == "disagreement")

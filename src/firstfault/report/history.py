@@ -181,7 +181,7 @@ class History:
         self._note_clocks(record)
         if isinstance(record, records.Admit):
             self._note_admission(entry.wall_ns)
-        elif isinstance(record, records.SitOut):
+        elif isinstance(record, records.SitOut | records.Withdraw):
             self._sat_out_wall_ns.update(dict.fromkeys(record.replicas, entry.wall_ns))
         elif isinstance(record, records.FollowUp):
             course = self.courses[record.incident - 1]
