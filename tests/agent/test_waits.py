@@ -306,6 +306,30 @@ def test_a_rank_that_does_not_run_within_an_undeclared_allowance_is_reported(
     assert [shot.positions[0].dormant for shot in driver.snapshots()] == [True] * is_dormant
 
 
+@pytest.mark.parametrize(
+    ("is_served", "answers", "is_dormant"),
+    [(False, False, True), (False, True, False), (True, False, False)],
+)
+def test_so_is_one_whose_storage_does_not_answer(is_served, answers, is_dormant):
+    kernel, asked = Sees(), []
+    kernel.seen = Wait("file", "/data/index", is_served=is_served)
+    kernel.look_up = lambda path, now_s: asked.append(path) or ((now_s, True) if answers else None)
+    driver = Driver.training(inventory=kernel)
+    driver.block(0, pending=(), allowed_s=600.0)
+    driver.wait(49)
+    assert not any(shot.positions[0].dormant for shot in driver.snapshots())
+    driver.wait(3)
+    assert any(shot.positions[0].dormant for shot in driver.snapshots()) == is_dormant
+    assert bool(asked) != is_served  # a long load adds nothing to the file system's work
+
+
+def test_a_read_that_is_never_answered_is_not_served(tmp_path):
+    with blocked_in("open(FIFO)", tmp_path) as rank:
+        reader = WaitReader(rank.pid)
+        assert until(lambda: WaitReader(rank.pid).read().is_served)  # as far as one look shows
+        assert until(lambda: (wait := reader.read()).name and not wait.is_served)
+
+
 @pytest.mark.parametrize("statement", ["open(FIFO)", "os.read(os.open(FIFO, os.O_RDWR), 1)"])
 def test_a_wait_for_a_file_is_seen_without_leave_to_read_the_call(tmp_path, monkeypatch, statement):
     with blocked_in(statement, tmp_path) as rank:

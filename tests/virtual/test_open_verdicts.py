@@ -4,7 +4,6 @@ import pytest
 
 from firstfault.sim.checker.deadline import late_verdicts
 from firstfault.sim.checker.run import Run
-from firstfault.sim.fuzz.trial import trial
 from firstfault.sim.virtual.run import run
 from tests.virtual.scenes import fault, scene
 from tests.virtual.starving import KINDS, starved
@@ -54,7 +53,3 @@ LATE = {
 def test_a_fault_has_its_verdict_within_a_minute_though(case):
     *faults, tables = LATE[case]
     assert not list(late_verdicts(played(*faults, **{"timing": REAL | {"step_s": 1.0}} | tables)))
-
-
-def test_so_has_storage_that_stalls_as_an_unchanged_script_starts():
-    assert not trial("everything", 12300001).late

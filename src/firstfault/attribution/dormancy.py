@@ -2,13 +2,16 @@
 
 The library allows a start-up, a warm-up or an export minutes, and the lines after a loop a day. A
 rank that works may take that long. One that the kernel has not run for the stall limit is named, if
-it alone is so and a twin has got further. The allowance still puts off its plan.
+it alone is so and a twin has got further. The allowance still puts off its plan. Ranks whose
+storage has not answered for that long get a verdict too, which names nobody.
 """
 
-from firstfault.attribution.case import Case, name_ranks
-from firstfault.attribution.results import Draft, Results
+from collections.abc import Sequence
+
+from firstfault.attribution.case import MAX_AMBIGUOUS_HOSTS, Case, count_hosts, name_ranks
+from firstfault.attribution.results import NOBODY, Draft, Results
 from firstfault.attribution.verdict import Link, Proof
-from firstfault.evidence.positions import Position
+from firstfault.evidence.positions import SHARED_WAITS, Position
 from firstfault.job import channels
 from firstfault.job.spec import MAX_STALL_LIMIT_S
 
@@ -16,6 +19,9 @@ from firstfault.job.spec import MAX_STALL_LIMIT_S
 def dormant_ranks(case: Case) -> Results:
     facts, controls = case.facts, case.controls
     ranks = sorted(each.rank for each in facts.unordered if each and each.dormant)
+    waiting = [at for rank in ranks if (at := facts.positions[rank]) and _lacks_storage(at)]
+    yield from _without_storage(case, waiting)
+    ranks = sorted({*ranks} - {each.rank for each in waiting})
     at = facts.positions[ranks[0]] if len(facts.hosts(ranks)) == 1 else None
     if at is None or (host := facts.host(at.rank)) in case.blamed:
         return
@@ -39,6 +45,34 @@ def dormant_ranks(case: Case) -> Results:
         ends=ranks,
         may_resume=is_elastic or not case.timed_out,
     )
+
+
+def _lacks_storage(at: Position) -> bool:
+    return at.blocked_on in SHARED_WAITS
+
+
+def _without_storage(case: Case, waiting: Sequence[Position]) -> Results:
+    facts, circles = case.facts, dict[int, list[Position]]()
+    for at in waiting:
+        circles.setdefault(facts.circle(at.rank), []).append(at)
+    for circle, (first, *others) in circles.items():
+        ranks, host = (first.rank, *(each.rank for each in others)), facts.host(first.rank)
+        if case.has_a_root(circle):
+            continue
+        hosts = facts.hosts(ranks)
+        text = f"rank {first.rank} waits for {first.blocked_name}, and its storage does not answer"
+        yield Draft(
+            rule="no_storage",
+            outcome="unattributed",
+            trouble="blocked",
+            summary=f"ranks on {count_hosts(hosts)} cannot go on: {text}",
+            ranks=ranks,
+            proof=NOBODY,
+            links=[Link("absence", host, text, facts.cite(host), first.rank)],
+            may_resume=True,
+            leads=hosts if len(hosts) <= MAX_AMBIGUOUS_HOSTS else (),
+            check="Check the file system's servers, and then the hosts' paths to them.",
+        )
 
 
 def _waiter(case: Case, at: Position) -> Position | None:

@@ -97,7 +97,7 @@ class Position(Struct, frozen=True, array_like=True, gc=False):
     main_still_s: float = 0.0
     exiting: bool = False  # it has `crashed` by an exception, and its process has yet to end
     # Its main thread has not run for the stall limit, behind an undeclared allowance or a thread.
-    # Behind a thread, it may also have spun for so long.
+    # Behind a thread, it may also have spun for so long. Or its storage has not answered since.
     dormant: bool = False
     # Its main thread sleeps and wakes, runs an event loop or joins a thread, for who knows what.
     polls: bool = False

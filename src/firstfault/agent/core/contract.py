@@ -57,6 +57,7 @@ class Wait(Struct, frozen=True):
     stack: tuple[str, ...] = ()  # innermost frame first
     unwoken_s: float = 0.0  # since it last ran, if it waits for nothing that could explain that
     manner: Manner = ""
+    is_served: bool = False  # it waits for a file, but keeps waking, so its storage answers
 
 
 class Count(Struct, frozen=True, gc=False):

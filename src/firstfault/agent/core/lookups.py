@@ -37,6 +37,14 @@ class Lookups:
             for path, (result, since_s) in self._results.items()
         )
 
+    def stuck_s(self, path: str, unasked_s: float, now_s: float) -> float:
+        """If it has never been answered, the `unasked_s` before the first request count too."""
+        result, since_s = self._results.get(path, ("", now_s))
+        if result != "stuck":
+            return 0.0
+        is_from_the_first = since_s - self._asked_s[path][0] < 2 * STUCK_S
+        return self._pauses.awake_s(since_s, now_s) + STUCK_S + unasked_s * is_from_the_first
+
     def _result(self, path: str, now_s: float) -> LookupResult | None:
         first_s, latest = self._asked_s[path][0], self._inventory.look_up(path, now_s)
         at_s, is_found = latest if latest and latest[0] >= first_s else (first_s, None)

@@ -69,6 +69,7 @@ class Reporter:
         self._stillness = Stillness(supervisor, pauses)
         self._traffic = Traffic()
         self.lookups = Lookups(inventory, pauses)
+        self._own_lookups = Lookups(inventory, pauses)  # which nobody asked for, and are no news
         self._timing = Timing()
         self.view = 0  # the highest number known here, from orders or from a rank
         self._regroup = -1
@@ -142,6 +143,7 @@ class Reporter:
                 process.is_dormant = not process.is_dormant
                 self.want("stall")
         self._look_at_traffic(is_followed, now_s)
+        self._own_lookups.look(now_s)
         if self.lookups.look(now_s):
             self.want("probe")
         if self._ports.look(current, self._traffic, now_s):
@@ -324,6 +326,8 @@ class Reporter:
                 process.waited_at_s = now_s
             if seen.on in SHARED_WAITS or seen.manner == "polls":
                 process.excused_at_s = now_s
+            if at.allowed_s and not at.is_declared and _is_for_a_path(seen) and not seen.is_served:
+                self._own_lookups.ask(seen.name, now_s)  # an allowance is for work
             has_changed = (seen.on, seen.manner) != (before.on, before.manner)
             is_news |= has_changed and (process in idle or now_s < self._watched_until_s)
         return is_news
@@ -343,6 +347,9 @@ class Reporter:
         # One that spins waits for no other thread, though within an allowance it may be at work.
         spins = not at.allowed_s and (process.wait.on == "device" or process.wait.manner == "spins")
         is_asleep = process.wait.unwoken_s >= DORMANT_S
+        if at.allowed_s and _is_for_a_path(process.wait):
+            stuck_s = self._own_lookups.stuck_s(process.wait.name, LONG_STILL_S, now_s)
+            is_asleep = stuck_s >= MAX_STALL_LIMIT_S
         if not (is_asleep or spins) or at.is_declared or at.awaits or process.stall:
             return False
         excused_s = self._stillness.still_s(process, now_s) if at.allowed_s else 0.0
@@ -390,3 +397,7 @@ def _next_members(members: Sequence[int], rank: int, job: Job) -> list[int]:
         next_host_from = (rank // job.ranks_per_host + 1) * job.ranks_per_host
         found.append(rank := members[bisect_left(members, next_host_from) % len(members)])
     return found
+
+
+def _is_for_a_path(wait: Wait) -> bool:
+    return wait.on in ("file", "loader") and wait.name.startswith("/")

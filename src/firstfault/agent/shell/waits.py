@@ -24,6 +24,7 @@ from firstfault.agent.shell.stacks import Frame, Stacks, render, stacks
 # Reading a stack takes a process. One lasts the longer time while the system call is the same.
 STACK_LASTS_S = (10.0, 60.0)
 MAX_NAME_BYTES = 300
+SERVED_S = 2.0  # between two wakes of a thread whose reads are answered
 IDLE_CPU_SHARE = 0.05  # of one core; the library's own threads take less
 # Whether a thread spins or polls goes by how often it is found to be running or ready to run,
 # which unlike its CPU time does not fall on a busy host.
@@ -100,7 +101,8 @@ class WaitReader:
         unwoken_s, manner = self._unwoken_s(pid), self._manner(pid, found, frames)
         is_its_own = found.on == "unknown" and _is_in_the_script(frames)
         on = "thread" if found.on == "unknown" and frames and not is_its_own else found.on
-        return Wait(on, found.name, render(frames), unwoken_s if is_its_own else 0.0, manner)
+        is_served = bool(found.name) and unwoken_s < SERVED_S
+        return Wait(on, found.name, render(frames), unwoken_s * is_its_own, manner, is_served)
 
     def _manner(self, pid: int, found: Wait, frames: Sequence[Frame]) -> Manner:
         if found.on == "thread" and _joins(frames):
