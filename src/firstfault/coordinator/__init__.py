@@ -11,6 +11,7 @@ It runs as four kinds of process, and `calls` is what they say to each other:
 
 server, call_server            the one that decides, and its answers to the API
 front, front_links, backlog    those that hold the hosts' urgent connections, and its end of them
+kinds                          which heartbeats they pass on in bulk
 gateway                        those that store the bulk lane
 api, local, poster             the API, and its end of the others
 
@@ -19,6 +20,7 @@ They share these:
 endpoint, agenda               their sockets, and the work that can wait
 ledger_files, ledger_disk      the ledger's files, and the thread that writes them
 superseded                     the files of a ledger that a `recover` went on without
+thinning                       keeps the ledger's files within their limit
 store_disk                     the same for evidence
 machine                        what a simulation replaces
 """
