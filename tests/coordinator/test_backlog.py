@@ -81,3 +81,11 @@ def test_changes_go_by_kind_but_an_older_heartbeat_or_a_hosts_own_news_goes_by_i
         (["h1"], [()]),
     ]
     assert [host for host, _ in run.messages] == ["h3", "h4"]
+
+
+def test_a_report_is_dated_and_is_not_prompt_if_a_heartbeat_named_it_first():
+    backlog, report = Backlog(), batch(lane="urgent", role="report")
+    backlog.add("h1", replace(BEAT, reported=report.first))
+    for at_s, host in enumerate(("h1", "h0")):
+        backlog.add(host, report, at_s=at_s)
+    assert [each[2] for each in backlog.take(10).each()][1:] == [(0, False), (1, True)]

@@ -25,10 +25,10 @@ def play(*faults, replicas, elastic=True):
     senders = set()
 
     class Counting(Cores().coordinator):
-        def on_host(self, host, message, now):
+        def on_host(self, host, message, *times):
             if isinstance(message, Batch) and message.lane == "urgent":
                 senders.add(host)
-            return super().on_host(host, message, now)
+            return super().on_host(host, message, *times)
 
     job = {"tp": 1, "pp": 2, "dp": replicas, "ranks_per_host": 1, "coordinators": 1}
     scenario = scene(

@@ -4,8 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from firstfault import records
-from firstfault.coordinator.decider import repeats
+from firstfault.coordinator.decider import pull, repeats
 from firstfault.coordinator.decider.pull import SAMPLE_HOSTS
+from firstfault.evidence.batch import seal
+from firstfault.evidence.events import Event
+from firstfault.evidence.positions import Snapshot
+from firstfault.wire.arrivals import Arrival
 from tests.decider.repeating import HOSTS, Repeating
 
 
@@ -150,3 +154,34 @@ def test_one_that_is_far_behind_goes_on_deciding_through_a_short_pause_and_says_
     site.round()
     assert site.roster.has_heard_enough(HOSTS, site.now_s)
     assert site.decider.live(site.now).behind_s == 12.0
+
+
+@pytest.mark.parametrize("is_prompt", [True, False])
+def test_a_bundle_has_the_reports_that_held_when_all_hosts_had_been_read(crowd, is_prompt):
+    """A waiter's old report beside its peer's new one would show a wait that the peer had ended."""
+    decider, now_s = crowd.decider, crowd.now_s
+    decider.has_read_to(now_s - 4.0)
+    for host, seq, ago_s in (("h1", 1, 5.0), ("h2", 1, 5.0), ("h2", 2, 1.0), ("h3", 1, 1.0)):
+        head = host, 1, "urgent", seq, seq, seq, seq, 0, 2, "report", "stall", ""
+        report = seal([Event(*head, snapshot=Snapshot(0, 9.0, ()))])
+        decider.on_batch(report, crowd.now, Arrival(now_s - ago_s, is_prompt))
+
+    def held():
+        return [(each.host, each.seq) for each in decider._open_evidence.events(now_s)]
+
+    assert held() == [("h1", 1), ("h2", 1)][: 1 + is_prompt]
+    decider.has_read_to(now_s - 1.0)
+    assert held() == [("h1", 1), ("h2", 2), ("h3", 1)]
+
+
+def test_the_larger_the_job_the_longer_a_wait_lasts_before_all_are_asked_to_report(monkeypatch):
+    monkeypatch.setattr(pull, "MAX_ASKED_HOSTS", len(HOSTS) // 8)
+    site = Repeating()
+    site.settle()
+    from_s = site.now_s
+    while len({each.to for each in site.asked if each.message.watch}) <= SAMPLE_HOSTS:
+        site.round(lambda host: replace(site.beat(host, "across"), untold="waits"))
+        for each in site.asked:  # they have answered
+            site.decider._investigation._pull.hear(each.to, "")
+        site.decider._open_evidence.stalled = dict.fromkeys(each.to for each in site.asked)
+    assert site.now_s - from_s == 16.5

@@ -12,6 +12,7 @@ runs the fuzzer's scenarios against such coordinators, and prints the wrong answ
 import sys
 from collections import deque
 from contextlib import contextmanager
+from functools import partial
 from multiprocessing import Pool
 from random import Random
 from unittest.mock import patch
@@ -26,6 +27,7 @@ from firstfault.evidence.batch import Batch
 from firstfault.observe.beats import decode
 from firstfault.sim.virtual import coordinator
 from firstfault.sim.virtual.coordinator import CoordinatorProcess
+from firstfault.wire.arrivals import UNKNOWN
 from tests.virtual.starving import drawn, wrong_answers
 
 RUNS_IN_A_PASS = 8
@@ -64,7 +66,8 @@ def behind(pass_s, from_s=0.0, until_s=float("inf"), greeting_s=0.0, uneven_s=0.
             else:
                 self._world.trace.message(sender, sent, self.name)
                 late_s = self._uneven_s * (crc32(sender.encode()) % 2)
-                self.after(late_s, self._backlog.add, sender, message)
+                add = partial(self._backlog.add, at_s=self.machine.now().mono_s)
+                self.after(late_s, add, sender, message)
 
         @property
         def _uneven_s(self):
@@ -82,8 +85,9 @@ def behind(pass_s, from_s=0.0, until_s=float("inf"), greeting_s=0.0, uneven_s=0.
                 rest, orders = self.core.on_repeats(run.repeats, now)
                 self._carry_out(orders)
                 cost += len(run.repeats.hosts) - len(rest)
-                for host, message in (*((h, decode(data)) for h, data in rest), *run.messages):
-                    self._carry_out(self.core.on_host(host, message, now))
+                beats = ((host, decode(data), UNKNOWN) for host, data in rest)
+                for host, message, arrival in (*beats, *run.each()):
+                    self._carry_out(self.core.on_host(host, message, now, arrival))
                     cost += BATCH_COST if isinstance(message, Batch) else 1.0
                 self.core.decider.has_read_to(run.read_to_s + IDLE_ROUND_S)
             self._carry_out(())

@@ -51,6 +51,10 @@ def test_a_replica_whose_front_is_slow_is_not_taken_for_one_that_its_twins_left_
     assert trial("attribution", seed).endswith("uneven by 10.0 s: 0 []")
 
 
+def test_a_host_whose_old_report_is_read_beside_its_peers_new_ones_is_not_named():
+    assert trial("standby", 91011).endswith("uneven by 3.3 s: 0 []")
+
+
 def test_a_dead_racks_hosts_share_one_verdict_though_they_were_last_read_seconds_apart():
     job = {"tp": 1, "pp": 4, "dp": 3, "spares": 4, "hosts_per_rack": 4, "coordinators": 3}
     with behind(6.0, from_s=5.0):

@@ -109,9 +109,9 @@ def test_only_a_chain_of_messages_orders_a_symptom_before_a_fault():
 
 def test_acknowledging_before_the_sync():
     class Hasty(CoordinatorCore):
-        def post(self, sender, batch, now):
+        def post(self, sender, batch, *times):
             ack = Ack(batch.incarnation, batch.lane, (batch.first,), self.lives)
-            return [*super().post(sender, batch, now), Send(sender, ack)]
+            return [*super().post(sender, batch, *times), Send(sender, ack)]
 
     scenario = passing(
         fault("log_flood", "h1", per_s=100),

@@ -13,6 +13,7 @@ Heartbeats that say nothing new of their own hosts are passed on apart: encoded,
 
 from collections import OrderedDict, deque
 from heapq import nlargest
+from math import inf
 
 from msgspec import Struct
 from msgspec.msgpack import encode
@@ -20,6 +21,7 @@ from msgspec.msgpack import encode
 from firstfault.coordinator import kinds
 from firstfault.coordinator.calls import FromHosts
 from firstfault.evidence.batch import Batch
+from firstfault.wire.arrivals import Arrival
 from firstfault.wire.messages import Heartbeat
 from firstfault.wire.repeats import Alike, Repeats
 
@@ -40,6 +42,7 @@ class _Turn(Struct, gc=False):
     differs: int = REPEAT
     kind: int = 0
     reports: tuple[Batch, ...] = ()
+    arrivals: tuple[Arrival, ...] = ()  # of those
 
 
 class _Last(Struct, gc=False):
@@ -56,6 +59,7 @@ class Backlog:
         self._turns: OrderedDict[str | _Span, _Turn] = OrderedDict()  # in order of arrival
         self._spans: set[_Span] = set()  # of the reports in those
         self._pressing: deque[tuple[str, Batch]] = deque()
+        self._named: dict[str, int] = {}  # the report that each host's latest heartbeat names
         self._last: dict[str, _Last] = {}
         self._batch_bytes = 0
         self._read_to_s = 0.0
@@ -67,8 +71,10 @@ class Backlog:
         """All that reached the machine before this has been added."""
         self._read_to_s = at_s
 
-    def add(self, host: str, message: Heartbeat | Batch, *, pressing: bool = False) -> bool:
-        """Returns whether it was kept."""
+    def add(
+        self, host: str, message: Heartbeat | Batch, *, pressing: bool = False, at_s: float = inf
+    ) -> bool:
+        """Returns whether it was kept. A report had arrived by `at_s`."""
         if isinstance(message, Heartbeat):
             self._add_heartbeat(host, message)
             return True
@@ -81,7 +87,9 @@ class Backlog:
             return True
         self._spans.add(span)
         is_full = len(self._turn(host, host).reports) >= REPORTS_PER_TURN
-        self._turn(span if is_full else host, host).reports += (message,)
+        turn = self._turn(span if is_full else host, host)
+        turn.reports += (message,)
+        turn.arrivals += (Arrival(at_s, message.first > self._named.get(host, 0)),)
         return True
 
     def _turn(self, key: str | _Span, host: str) -> _Turn:
@@ -92,6 +100,8 @@ class Backlog:
     def _add_heartbeat(self, host: str, beat: Heartbeat) -> None:
         turn = self._turn(host, host)
         differs, turn.kind = self._compare(host, beat)
+        if differs == NEWS:
+            self._named[host] = beat.reported
         turn.beat, turn.differs = beat, max(differs, turn.differs)
 
     def _compare(self, host: str, beat: Heartbeat) -> tuple[int, int]:
@@ -111,11 +121,13 @@ class Backlog:
         errors: list[tuple[int, str]] = []
         taken: list[tuple[str, Heartbeat | Batch]] = []
         reports: list[tuple[str, Batch]] = []
+        arrivals: list[Arrival] = []
         taken += (self._pressing.popleft() for _ in range(min(most, len(self._pressing))))
         while turns and (len(taken) + len(reports)) * REPEATS_PER_MESSAGE < room:
             each = turns.popitem(last=False)[1]
             host, beat = each.host, each.beat
             if each.reports:
+                arrivals += each.arrivals
                 reports += ((host, report) for report in each.reports)
                 self._spans.difference_update(_span(host, report) for report in each.reports)
             if beat is None:
@@ -138,7 +150,7 @@ class Backlog:
         if self._batch_bytes:
             self._batch_bytes -= sum(_size(each) for _, each in taken if isinstance(each, Batch))
         read_to_s = next(iter(turns.values())).since_s if turns else self._read_to_s
-        return FromHosts(taken, 0.0 if self._pressing else read_to_s, repeats)
+        return FromHosts(taken, 0.0 if self._pressing else read_to_s, repeats, arrivals)
 
 
 def _span(host: str, batch: Batch) -> _Span:

@@ -1,5 +1,7 @@
 """What the processes of one coordinator say to each other."""
 
+from collections.abc import Iterator
+from itertools import chain, repeat
 from typing import Literal
 
 from msgspec import Raw, Struct
@@ -9,6 +11,7 @@ from firstfault.ledger.status import Quorum
 from firstfault.records import Request
 from firstfault.report.live import Live
 from firstfault.store.status import StoreStatus
+from firstfault.wire.arrivals import UNKNOWN, Arrival
 from firstfault.wire.members import Members
 from firstfault.wire.messages import Heartbeat
 from firstfault.wire.repeats import Repeats
@@ -23,6 +26,11 @@ class FromHosts(Struct, frozen=True, array_like=True, gc=False, tag=True):
     messages: list[tuple[str, Heartbeat | Batch]]
     read_to_s: float  # on the machine's clock: all that arrived before this is now passed on; or 0
     repeats: Repeats
+    arrivals: list[Arrival] = []  # of so many reports, with which `messages` ends
+
+    def each(self) -> Iterator[tuple[str, Heartbeat | Batch, Arrival]]:
+        arrivals = chain(repeat(UNKNOWN, len(self.messages) - len(self.arrivals)), self.arrivals)
+        return ((*both, arrival) for both, arrival in zip(self.messages, arrivals, strict=True))
 
 
 class FrontStatus(Struct, frozen=True, array_like=True, tag=True):

@@ -39,6 +39,7 @@ from firstfault.report.live import Live
 from firstfault.store.core import EvidenceStore, LoadPage, Store
 from firstfault.store.holdings import Holdings, Inventory
 from firstfault.store.messages import Fill, StoreMessage
+from firstfault.wire.arrivals import UNKNOWN, Arrival
 from firstfault.wire.lives import Lives
 from firstfault.wire.members import MAX_COORDINATORS, Location, Members
 from firstfault.wire.messages import Heartbeat, Orders, Unheard
@@ -156,7 +157,9 @@ class CoordinatorCore:
             wake_at = min(wake_at, self.bulk.wake_at)
         return min(wake_at, self._rollback.wake_at)
 
-    def on_host(self, host: str, message: FromHost, now: Now) -> list[Effect]:
+    def on_host(
+        self, host: str, message: FromHost, now: Now, arrival: Arrival = UNKNOWN
+    ) -> list[Effect]:
         """`host` is who the connection proved to be. Raises Forbidden or BadBatch."""
         if isinstance(message, Heartbeat):
             return self._on_heartbeat(host, message, now)
@@ -164,7 +167,7 @@ class CoordinatorCore:
             raise Forbidden(f"{host} is a host, and may not send {type(message).__name__}")
         if message.host != host:
             raise Forbidden(f"{host} may not send events for {message.host}")
-        return self.post(host, message, now)
+        return self.post(host, message, now, arrival)
 
     def on_repeats(self, run: Repeats, now: Now) -> tuple[list[tuple[str, bytes]], list[Effect]]:
         """Those that it returns are for `on_host`, once they have been decoded."""
@@ -185,11 +188,11 @@ class CoordinatorCore:
         # These orders take a host from its ledger, which only a quorum has the standing to do.
         return [] if is_anothers and not self.ledger.has_quorum(now.mono_s) else [*effects]
 
-    def post(self, sender: str, batch: Batch, now: Now) -> list[Effect]:
+    def post(self, sender: str, batch: Batch, now: Now, arrival: Arrival = UNKNOWN) -> list[Effect]:
         """Takes a batch from someone who may speak for its host. Raises Forbidden or BadBatch."""
         store = self._store_of(batch.lane)
         is_news = store is self.store and not store.knows(batch)
-        seen = self.decider.on_batch(batch, now) if is_news else []
+        seen = self.decider.on_batch(batch, now, arrival) if is_news else []
         return [*store.on_batch(sender, batch), *seen]
 
     def on_peer(self, peer: str, message: FromPeer, now: Now) -> list[Effect]:

@@ -24,7 +24,6 @@ from firstfault.coordinator.calls import Disconnect, FrontStatus, Tell, ToHosts
 from firstfault.coordinator.core import FromHost
 from firstfault.coordinator.endpoint import Endpoint
 from firstfault.coordinator.machine import Alarm, Machine
-from firstfault.evidence.batch import Batch
 from firstfault.wire.frames import frame
 from firstfault.wire.limits import MAX_COORDINATOR_FRAME_BYTES, MAX_HOST_FRAME_BYTES
 from firstfault.wire.members import Members
@@ -114,10 +113,13 @@ class Front:
             if listed != self._listed or self._told.get(host) is not connection:
                 self._told[host] = connection
                 self._endpoint.send((host,), frame(self._in_file))
-        pressing = isinstance(message, Batch) and not is_routine(message)
-        is_kept = self._backlog.add(host, message, pressing=pressing)
-        if pressing and is_kept:
-            self._pass_on()
+        if isinstance(message, Heartbeat):
+            self._backlog.add(host, message)
+        else:
+            pressing = not is_routine(message)
+            is_kept = self._backlog.add(host, message, pressing=pressing, at_s=time.monotonic())
+            if pressing and is_kept:
+                self._pass_on()
         self._round_is_due.set()
 
     def _pass_on(self) -> None:

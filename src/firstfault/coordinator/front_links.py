@@ -19,6 +19,7 @@ from firstfault.coordinator.endpoint import refusal
 from firstfault.coordinator.front import IDLE_ROUND_S
 from firstfault.evidence.batch import Batch
 from firstfault.observe.beats import decode
+from firstfault.wire.arrivals import UNKNOWN, Arrival
 from firstfault.wire.frames import frame
 from firstfault.wire.members import Members
 from firstfault.wire.pipe import Pipe
@@ -55,6 +56,7 @@ class FrontLinks:
         self._waiting_runs = [0] * count
         self._agenda = Agenda(after_slice=on_taken)
         self._tells: list[Tell] = []
+        self.arrival = UNKNOWN  # of the batch that `on_host` is given
 
     @property
     def status(self) -> FrontStatus:
@@ -97,9 +99,10 @@ class FrontLinks:
         self._waiting_runs[index] += 1
         if self._waiting_runs[index] == MAX_WAITING_RUNS:
             self._pipes[index].hold()
-        for host, message in news.messages if len(beats) < len(news.messages) else ():
+        for host, message, arrival in news.each() if len(beats) < len(news.messages) else ():
             if isinstance(message, Batch) and is_routine(message):
-                self._agenda.add(partial(self._take, index, host, message), first=message.telling)
+                take = partial(self._take, index, host, message, arrival)
+                self._agenda.add(take, first=message.telling)
             elif isinstance(message, Batch):
                 self._take(index, host, message)
                 self._on_taken()
@@ -118,6 +121,7 @@ class FrontLinks:
         if self._waiting_runs[index] == MAX_WAITING_RUNS - 1:
             self._pipes[index].release()
 
-    def _take(self, index: int, host: str, message: FromHost) -> None:
+    def _take(self, index: int, host: str, message: FromHost, arrival: Arrival = UNKNOWN) -> None:
+        self.arrival = arrival
         if reason := refusal(self._on_host, host, message):
             self._pipes[index].send(frame(Disconnect(host, reason)))

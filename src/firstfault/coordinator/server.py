@@ -160,7 +160,7 @@ class Server:
         # The hot path. A heartbeat answers no caller and changes no grant.
         now = self._machine.now()
         self._heard_a_host_s = self._heard_a_host_s if isinstance(message, Batch) else now.mono_s
-        if effects := self._core.on_host(host, message, now):
+        if effects := self._core.on_host(host, message, now, self._fronts.arrival):
             self._queue(effects)  # it leaves with the rest of its slice
 
     def _on_taken(self) -> None:

@@ -72,14 +72,14 @@ class Lookouts:
         roster = self._roster
         ages_s = (
             beat.looked_s + roster.silent_s(host, now_s)
-            for host, beat in roster.beats.items()
+            for host, beat in roster.beats.standing.items()
             if beat.looked_s is not None and not roster.may_be_backlog(host, now_s)
         )
         return min(ages_s, default=inf)
 
     def _path(self) -> bytes:
         """The ledger learns it with the job's first step, and heartbeats have it from `join` on."""
-        state, beats = self._state, self._roster.beats.values()
+        state, beats = self._state, self._roster.beats.standing.values()
         told = (beat.checkpoint_path for beat in beats if beat.begun == state.begun)
         return state.checkpoint_path or next(filter(None, told), state.job.checkpoints.encode())
 

@@ -37,6 +37,7 @@ BACKLOG = 16_384  # the kernel caps it at net.core.somaxconn
 _JITTER = random.SystemRandom()  # in a rank, the module's own generator is the script's
 FIRST_RETRY_S = 0.05
 LONGEST_RETRY_S = 2.0
+TRIES_PER_S = 1500  # of a whole crowd, at a machine that is too busy to answer in time
 COMPLAINT_GAP_S = 1.0
 _UNGREETED = "it has not greeted us"
 
@@ -61,6 +62,7 @@ class Network:
     ) -> None:
         self.me, self.credentials, self.gate = me, credentials, gate
         self.book = book or AddressBook()
+        self.crowd = 1  # how many links like its own each peer's machine has, if that is known
         self.refusals = 0  # connections ended because the peer broke a rule
         self.keyring = Keyring(credentials, me) if credentials else None
         self._quiet_until_s = 0.0
@@ -196,7 +198,7 @@ class PeerLink:
         self._connection: Connection | None = None
         self._backlog: list[bytes] = []
         self._backlog_room = backlog_bytes
-        self._retry_s = FIRST_RETRY_S
+        self._retry_s, self._timeout_s = FIRST_RETRY_S, CONNECT_TIMEOUT_S
         self._told: Trust | None = None
         self._ungreeted = 0  # connections in a row
         self._loop = asyncio.get_running_loop()
@@ -267,11 +269,15 @@ class PeerLink:
         target = await self._network.book.resolve_soon(self.address.host), self.address.port
         family = socket.AF_INET6 if ":" in self.address.host else socket.AF_INET
         sock = socket.socket(family, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+        timeout_s, self._timeout_s = self._timeout_s, CONNECT_TIMEOUT_S
         try:
-            async with asyncio.timeout(CONNECT_TIMEOUT_S):
+            async with asyncio.timeout(timeout_s):
                 await self._loop.sock_connect(sock, target)
-        except BaseException:
+        except BaseException as error:
             sock.close()
+            if isinstance(error, TimeoutError):  # a crowd's fresh tries would keep it that slow
+                most_s = max(CONNECT_TIMEOUT_S, self._network.crowd / TRIES_PER_S)
+                self._timeout_s = min(2 * timeout_s, most_s)
             raise
         network = self._network
         context, name = network.keyring.calling() if network.keyring else (None, None)

@@ -115,6 +115,8 @@ class Links:
                 )
 
     def _deliver(self, coordinator: str, message: Orders | Ask | Ack | Members) -> None:
+        if isinstance(message, Orders) and (job := message.job):
+            self._network.crowd = len(_RECEIVES) * job.shape.ranks // job.shape.ranks_per_host
         if isinstance(message, Members):
             self._note_moves(coordinator, message)
             if message.number < self._members.number:

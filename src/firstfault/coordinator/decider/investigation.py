@@ -4,6 +4,7 @@ Each look builds a bundle afresh, so a verdict depends on nothing that its bundl
 """
 
 from functools import partial
+from itertools import filterfalse
 from math import inf
 
 from msgspec.structs import replace
@@ -31,6 +32,7 @@ from firstfault.observe.roster import Roster
 from firstfault.records import Plan
 from firstfault.recovery import returns
 from firstfault.recovery.incidents import Incidents
+from firstfault.recovery.placement import places_of
 from firstfault.recovery.state import JobState
 from firstfault.recovery.supplies import Supplies, being_checked
 from firstfault.recovery.witnesses import witnesses
@@ -61,6 +63,7 @@ class Investigation:
         self.unrecorded_leavers = self._leavers.unrecorded
         self._supplies = supplies
         self._patience, self._clocks = Patience(), StallClocks()
+        self._stalled: tuple[object, tuple[str, ...]] = None, ()  # with what it was worked out from
         self._troubled: list[tuple[str, ...]] = []
         self.case: Case | None = None  # None while all is quiet, and from a record to the next look
         self.suspected: set[str] = set()  # the hosts at which waiting ended, at the last look
@@ -117,9 +120,18 @@ class Investigation:
         """Whether it has left the job, and may yet get a verdict."""
         return host in self._leavers
 
-    def stalled(self) -> list[str]:
-        """The hosts that have reported a stall, or flagged one."""
-        return list(self._open_evidence.stalled | dict.fromkeys(self._pull.untold))
+    def stalled(self) -> tuple[str, ...]:
+        """The hosts that run ranks, and have reported a stall or flagged one."""
+        state, reported = self._state, list(self._open_evidence.stalled)
+        if self._stalled[0] != (key := (state.slot, self._pull.changes, reported)):
+            parked = set(state.view.parked) if state.running else set()
+            places = places_of(state.topology, parked) if parked else ()
+            holders = (state.view.holder(state.job, place) for place in places)
+            idle = {host for host in holders if state.replicas_on([host]) <= parked}
+            hosts = dict.fromkeys([*reported, *self._pull.untold] if state.running else ())
+            placed = filter(state.places.__contains__, hosts)
+            self._stalled = key, tuple(filterfalse(idle.__contains__, placed))
+        return self._stalled[1]
 
     def of_a_failure(self, reason: str) -> Case:
         """The present evidence, with the fact that the job has failed whatever that shows."""

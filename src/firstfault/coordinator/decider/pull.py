@@ -36,6 +36,7 @@ class Pull:
         self._ends: dict[str, None] = {}  # each in the order in which they were heard
         self._waits: dict[str, None] = {}
         self._untold_since_s = inf
+        self.changes = 0  # to `untold`
 
     @property
     def untold(self) -> list[str]:
@@ -47,12 +48,14 @@ class Pull:
 
     def hear(self, host: str, untold: Untold) -> None:
         """Call it when a host's heartbeat says something else than its last did."""
+        self.changes += 1
         self._ends.pop(host, None)
         self._waits.pop(host, None)
         if untold:
             (self._ends if untold == "ends" else self._waits)[host] = None
 
     def hear_alike(self, hosts: list[str], untold: Untold) -> None:
+        self.changes += 1
         for told, flagged in (("ends", self._ends), ("waits", self._waits)):
             if told == untold:
                 flagged.update(dict.fromkeys(hosts))
@@ -95,8 +98,12 @@ class Pull:
     def _patience_s(self, case: Case | None) -> float:
         """How long to go by the few that have answered, before asking the rest."""
         timing = self._state.job.timing
+        # Their answers cost a large job's coordinators seconds, in which a late step has ended or a
+        # dead host been found. No verdict that needs them comes before the stall limit.
+        crowds = len(self._state.places) / MAX_ASKED_HOSTS
+        least_s = max(timing.settle_s, min(crowds * timing.settle_s, timing.stall_limit_s / 3))
         if case is None:
-            return timing.settle_s
+            return least_s
 
         def holds_up_the_view(hosts: tuple[str, ...]) -> bool:
             return len(hosts) <= MAX_AMBIGUOUS_HOSTS and TRAINING in case.facts.circles(hosts)
@@ -106,4 +113,4 @@ class Pull:
         has_lead = any(holds_up_the_view(lead.hosts) for lead in case.leads)
         if has_lead or any(map(case.controls.is_crowded, case.graph.idle)):
             return timing.stall_limit_s + timing.settle_s  # by when it should have been proved
-        return timing.settle_s
+        return least_s

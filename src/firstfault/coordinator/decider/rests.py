@@ -10,6 +10,7 @@ from typing import Literal
 
 RULES_FACTOR, LOOK_FACTOR = 3, 2  # each rests this many times as long as it took
 SHORT_LOOK_FACTOR, SHORT_REST_S = 9, 0.1  # or this many, as far as that delays a sit-out little
+BEHIND_FACTOR, BEHIND_REST_S = 9, 1.0  # the rules, while what they would need has yet to be read
 LONG_S = 0.04  # half of what a proposer may be quiet for before it is outbid
 BUSY_FOR_S = 3.0  # after a long piece of work, the next is expected to be long too
 
@@ -22,10 +23,11 @@ class Rests:
         self._least_rules_from_s = now_s
         self._long_at_s = -inf
 
-    def took(self, worked_s: float, now_s: float) -> None:
+    def took(self, worked_s: float, now_s: float, is_behind: bool = False) -> None:
         if self.doing == "rules":
-            self.rules_from_s = now_s + RULES_FACTOR * worked_s
-            self._least_rules_from_s = now_s + worked_s
+            unread_s = min(BEHIND_FACTOR * worked_s, BEHIND_REST_S) if is_behind else 0.0
+            self.rules_from_s = now_s + max(RULES_FACTOR * worked_s, unread_s)
+            self._least_rules_from_s = now_s + max(worked_s, unread_s)
             self.rules_are_slow = worked_s > LONG_S
         elif self.doing == "look":
             short_s = min(SHORT_LOOK_FACTOR * worked_s, SHORT_REST_S)
