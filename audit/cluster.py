@@ -30,6 +30,7 @@ from audit.shapes import Shape, table
 FIRSTFAULT = str(Path(sys.executable).with_name("firstfault"))
 TRAIN = Path(__file__).resolve().parent.parent / "examples" / "train.py"
 UNCHANGED = Path(__file__).resolve().with_name("unchanged.py")
+COUNTING = UNCHANGED.with_name("counting.py")
 PR_SET_CHILD_SUBREAPER = 36
 PORTS = ("port", "api_port", "urgent_port", "bulk_port")
 
@@ -114,6 +115,8 @@ class Cluster:
         train = [str(TRAIN), "--checkpoints", checkpoints, "--steps", "1000000", "--pause", "0.15"]
         if self.shape.script == "unchanged":
             train = [str(UNCHANGED), checkpoints]
+        elif self.shape.script == "counting":
+            train = [str(COUNTING), checkpoints, str(self.shape.global_batches)]
         tables = self.shape.tables() | {
             "network.addresses": {h: f"{self._net}.{n}" for n, h in enumerate(self.hosts, 2)},
             "agent": {

@@ -1,6 +1,7 @@
 """Watches ranks from outside: their processes, and what they print."""
 
 import contextlib
+import json
 import os
 import re
 import signal
@@ -88,6 +89,9 @@ class Ranks:
                 what = {"step": int(step[1]), "batches": step[2]}
                 self._history.note("step", epoch=self._epochs.get(path, 0), **what, **who)
                 self.stepped_at_s[who["rank"], who["generation"]] = time.time()
+            elif line.startswith("trained ["):
+                number, shares, mean = json.loads(line.removeprefix("trained "))
+                self._history.note("trained", number=number, shares=shares, mean=mean, **who)
             elif line == "has communicated":
                 self._history.note("move", **who)
             elif end := DIGEST.match(line):

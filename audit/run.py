@@ -64,7 +64,7 @@ def _drive(world: World, seed: int) -> None:
     if shape.changes:
         load |= {f"lengthen{n}": partial(clients.lengthen, world) for n in range(3)}
         faults["faults0"] = change_coordinators.Episodes(world)
-    if shape.standby:
+    if shape.is_planned:
         load["backups"] = partial(backups.back_up, world)
         faults["faults1"] = planned.Episodes(world)
     if not shape.has_host_faults:

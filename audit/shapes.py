@@ -19,11 +19,13 @@ class Shape:
     swap: str = "replica"
     sit_out: bool = False
     timeout_s: float = 10
-    script: str = "elastic"  # or "unchanged"
+    script: str = "elastic"  # or "unchanged", or "counting"
+    global_batches: int = 0
     has_host_faults: bool = True
     # Its coordinators are added, moved and retired, and its ledger grows long enough to be trimmed.
     changes: bool = False
-    standby: int = 0  # with any, an operator's planned work takes the place of most host faults
+    standby: int = 0
+    is_planned: bool = False  # an operator's planned work takes the place of most host faults
 
     @property
     def has_defaults(self) -> bool:
@@ -42,7 +44,7 @@ class Shape:
         job = {
             key: getattr(self, key) for key in ("pp", "dp", "ranks_per_host", "layout", "standby")
         }
-        job |= {"elastic": self.script == "elastic"}
+        job |= {"elastic": self.script != "unchanged"}
         # Generous, so that a busy machine is not itself a fault.
         timing = {"step_s": 1, "collective_timeout_s": self.timeout_s, "resync_s": 20}
         return {
@@ -61,7 +63,9 @@ FULL = (
     Shape("changing", 3, pp=2, dp=3, spares=3, sit_out=True, changes=True),
     Shape("defaults", 3, pp=2, dp=3, spares=3, sit_out=True, timeout_s=600),
     Shape("unchanged", 3, pp=1, dp=4, spares=3, sit_out=True, timeout_s=600, script="unchanged"),
-    Shape("planned", 3, pp=1, dp=2, spares=5, sit_out=True, standby=1),
+    Shape("planned", 3, pp=1, dp=2, spares=5, sit_out=True, standby=1, is_planned=True),
+    Shape("standby", 3, 2, 2, 5, sit_out=True, script="counting", standby=1),
+    Shape("global-batch", 3, 2, 2, 5, sit_out=True, script="counting", standby=1, global_batches=6),
     Shape("healthy", 3, 2, 3, 1, sit_out=True, timeout_s=600, has_host_faults=False, changes=True),
 )
 SHORT = Shape("short", coordinators=3, pp=1, dp=2, spares=1)

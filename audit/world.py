@@ -23,14 +23,16 @@ class World:
         self.history = History(folder / "history.jsonl")
         self.cluster = Cluster(shape, folder)
         needs = ["dwindled"] * bool(shape.coordinators) + ["barred"] * shape.has_host_faults
-        needs = ["dwindled", "backup", "rolled back"] if shape.standby else needs
+        needs = ["dwindled", "backup", "rolled back"] if shape.is_planned else needs
         needs += ["departed", "behind a trim"] * shape.changes
+        needs += ["trained"] * (shape.script == "counting")
         self.history.note(
             "goal",
             failures=failures,
             needs=[] if short else needs,
             coordinators=self.cluster.coordinators,
             is_healthy=not shape.has_host_faults,
+            global_batches=shape.global_batches,
         )
         urls = {name: self.cluster.url(name) for name in self.cluster.coordinators}
         self.api = Api(urls, self.history)

@@ -4,6 +4,7 @@ import collections
 from collections.abc import Callable, Iterator
 
 from audit.checks import (
+    batches,
     blame,
     costs,
     evidence,
@@ -50,6 +51,8 @@ CHECKS: tuple[Callable[[Record], Iterator[str]], ...] = (
     fencing.starts,
     fencing.fencing,
     fencing.state,
+    batches.batches,
+    batches.strength,
     timing.deadline,
     timing.patience,
     timing.promptness,
@@ -87,6 +90,7 @@ def counts(notes: list[Note]) -> collections.Counter[str]:
     total.update(f"set aside: {a['standing']}" for c in closings for a in c["aside"].values())
     total["incidents cleared"] = sum(len(closing["clears"]) for closing in closings)
     total["hosts that returned"] = sum(len(e.record["hosts"]) for e in record.typed("Return"))
+    total["steps whose batches were listed"] = len({n["number"] for n in record.of("trained")})
     total["sit-outs"] = len(record.typed("SitOut"))
     total.update(f"status: {note['condition']}" for note in record.of("status"))
     total["majority outages"] = len(record.of("outage"))

@@ -8,7 +8,7 @@ from audit.checks.record import Record
 from audit.layout import replica_of
 
 
-def _lineage(record: Record, epoch: int) -> int:
+def lineage_of(record: Record, epoch: int) -> int:
     full = [entry.plan["epoch"] for entry in record.planned if entry.plan["scope"] == "full"]
     return max((e for e in full if e <= epoch), default=0)
 
@@ -53,8 +53,10 @@ def fencing(record: Record) -> Iterator[str]:
         first_step[note["epoch"]] = min(note["step"], first_step.get(note["epoch"], note["step"]))
         last[note["rank"], note["generation"]] = note
     for (rank, generation), note in last.items():
-        fence, lineage = _replaced_in(record, rank, generation), _lineage(record, generation)
-        later = [s for e, s in first_step.items() if e >= fence and _lineage(record, e) == lineage]
+        fence, lineage = _replaced_in(record, rank, generation), lineage_of(record, generation)
+        later = [
+            s for e, s in first_step.items() if e >= fence and lineage_of(record, e) == lineage
+        ]
         if note["epoch"] >= fence or note["step"] > min(later, default=math.inf):
             yield (
                 f"rank {rank} of generation {generation}, replaced in epoch {fence}, "
@@ -76,7 +78,7 @@ def _steps_after_a_restart(record: Record) -> Iterator[str]:
 def state(record: Record) -> Iterator[str]:
     """All ranks agree on how much data each step used, and twins end with equal state."""
     batches = collections.defaultdict(set)
-    lineages = {g: _lineage(record, g) for g in {n["generation"] for n in record.of("step")}}
+    lineages = {g: lineage_of(record, g) for g in {n["generation"] for n in record.of("step")}}
     for note in record.of("step"):
         # An unchanged script is deterministic, so even a restart must come to the same state.
         lineage = lineages[note["generation"]] if record.job.get("elastic") else 0

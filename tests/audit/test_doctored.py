@@ -1,8 +1,12 @@
 """Each of the audit's checks fails on a history with one lie in it."""
 
+import itertools
+from statistics import fmean
+
 import pytest
 
 from audit import checks
+from audit.counting import mark
 from tests.audit import sound
 
 
@@ -60,6 +64,15 @@ class Doctor:
     def unchanged(self):
         self.entry(0)["record"]["job"].update(elastic=False)
 
+    def trains(self, *steps, total=0, mean=None):
+        """Each step is its replicas' shares. Of three replicas, one is a standby."""
+        self.entry(0)["record"]["job"].update(dp=3, standby=1)
+        self.change("goal", global_batches=total)
+        for (number, shares), rank in itertools.product(enumerate(steps), range(3)):
+            right = fmean(mark(batch) for share in shares for batch in share)
+            said = {"number": number, "shares": shares, "mean": mean or right}
+            self.notes.append({"kind": "trained", "at_s": 1, "rank": rank, "generation": 0, **said})
+
     def step_steadily(self):
         for tenth in range(340, 440, 2):
             self.add("step", at_s=tenth / 10, step=tenth)
@@ -82,6 +95,12 @@ OLD_RANK = {"host": "h0", "rank": 0, "generation": 0}
 REPEAT = {"kind": "repeat", "host": "spare0", "at_s": 0.0}
 SECOND_ANSWER = {"scope": "partial", "trigger": "failure", "incidents": [1]}
 LIES = {
+    "batches: is not that of its batches": lambda d: d.trains([[0], [1]], mean=1.5),
+    "batches: [1] were trained twice": lambda d: d.trains([[0], [1]], [[1], [2]]),
+    "batches: were never trained": lambda d: d.trains([[0], [1]], [[6], [7]]),
+    "batches: not the next 2": lambda d: d.trains([[0], [2]], total=2),
+    "strength: trained [2]": lambda d: d.trains([[0], [1]], [[2]]),
+    "strength: had the shares": lambda d: d.trains([[0], [1]], [[2, 3]], total=2),
     "durability: lost": lambda d: d.last("stored")["events"].pop("h1/a/b3"),
     "durability: changed": lambda d: d.last("stored")["events"].update({"h1/a/b3": ["other"]}),
     "durability: doubled": lambda d: d.last("stored")["events"]["h1/a/b3"].append("line 3"),
@@ -515,3 +534,11 @@ def test_a_coordinator_that_has_just_restarted_has_not_long_been_in_a_quorum(
     doctor.notes.sort(key=lambda note: note["at_s"])
     found = [text for text in checks.violations(doctor.notes) if text.startswith("hearing")]
     assert bool(found) != is_excused
+
+
+@pytest.mark.parametrize("total", [0, 2])
+def test_steps_that_train_the_next_batches_at_full_strength_are_sound(total):
+    doctor = Doctor()
+    doctor.trains([[0], [1]], [[2], [3]], total=total)
+    found = checks.violations(doctor.notes)
+    assert not [text for text in found if text.startswith(("batches", "strength"))]
