@@ -1,7 +1,7 @@
 """An exhaustive model of the step protocol, driving the production `Driver` with its own messages.
 
     python -m tests.rank.exhaustive REPLICAS STAGES STEPS CHANGES [scratch] [gather] [DOUBT]
-        [standby=K] [batches=N] [walks=N]
+        [standby=K] [batches=N] [declines] [walks=N]
 
 Views come from the production `JobState`. At any moment a coordinator may restart a replica, sit
 one out, admit one (ready or not, at once or at a boundary), regroup, or restart everything from a
@@ -26,7 +26,7 @@ were told of different doubts, and a rank repeats only what it was lent.
 
 With `standby` of the replicas, or a global batch of `batches`, shares and seats follow the production
 rules. Checked then too: no batch is trained twice, a global batch is whole, and only a step that
-loses a replica is short or long, while the standbys last.
+loses a replica is short or long, while the standbys last. With `declines`, rank 0 foresees no deal.
 """
 
 import random
@@ -65,17 +65,18 @@ class World(NamedTuple):
 class Model:
     def __init__(
         self, replicas, stages, steps, changes, scratch=False, gather=False, only=None,
-        wrong=False, bare=False, standby=0, batches=0,
+        wrong=False, bare=False, standby=0, batches=0, declines=False,
     ):  # fmt: skip
         """`only` narrows the search to one sequence of changes, or of their kinds."""
         hosts = ("h",) * replicas * stages
         self.job = Job(pp=stages, dp=replicas, ranks_per_host=1, hosts=hosts, standby=standby)
         self.topology, self._processes = Topology(self.job), Processes(steps, gather)
+        self._processes.declines = declines
         self.changes, self.scratch, self.gather, self.only = changes, scratch, gather, only
         self.wrong, self.bare = wrong or bare, bare
         self.reached = self._processes.reached
         self._batches = Batches(self.job, batches, self.reached) if standby or batches else None
-        self._processes.batches = self._batches
+        self._processes.batches, self._has_shares = self._batches, bool(batches)
         for name in ("_state", "_sealed", "_start", "_posts", "_try_forgery", "_is_silent"):
             setattr(self, name, cache(getattr(self, name)))
 
@@ -212,7 +213,7 @@ class Model:
                 without = world._replace(mail=world.mail - {letter})
                 moves.append(self._act(without, process, "receive", letter[2]))
         if shell.doing == "computing" and self._siblings_have_begun(world, process):
-            moves.append(self._act(world, process, "offer", doing="waiting"))
+            moves.append(self._act(world, process, "offer", self._has_shares, doing="waiting"))
         elif shell.doing == "applying" and self._siblings_have_begun(world, process):
             moves.append(self._act(world, process, "applied"))
         if isinstance(shell.operation, effects.Fetch):
@@ -265,8 +266,9 @@ class Model:
             if self._batches:
                 works = {self.topology.replica(rank): part[2] for rank, part in parts.items()}
                 said, computed = ({r: each[at] for r, each in works.items()} for at in (0, 1))
-                hand, doubt, work = self._batches.reduce(shell.hand.content, asked, said, computed)
-                changes = {"total": (*total, work), "hand": Sealed(hand)}
+                hand, anew, work = self._batches.reduce(shell.hand.content, asked, said, computed)
+                doubt = doubt if anew == NO_DOUBT else anew  # shares come first, as in a real rank
+                changes = {"total": (*total, TORN if is_wrong else work), "hand": Sealed(hand)}
         call = "reduced", asked.group, None, 0, doubt
         return [self._act(world, process, *call, operation=None, **changes)]
 
@@ -346,7 +348,7 @@ class Model:
 
     def _check_decision(self, world, process, decision):
         driver, state = process.driver, process.shell.weights
-        if self._batches:
+        if self._batches and state[-1][-1] != TORN:
             self._batches.check(state)
         if decision.view < driver.view.regroup:
             is_in = driver.view.trains(driver.replica)

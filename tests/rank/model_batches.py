@@ -63,6 +63,8 @@ class Batches:
     def check(self, state):
         """Its last step has just been decided."""
         job, members, work = self._job, state[-1][1], state[-1][-1]
+        if self._total and state[-1][3].left_out.issuperset(members):
+            return  # the only gradient was wrong, and no twin is left to take its batches
         trained = sorted(batch for _, batches in work for batch in batches)
         if len(set(trained)) < len(trained) or not trained:
             raise Violation(f"a batch is trained twice, or none is: {work}")

@@ -57,7 +57,7 @@ class Processes:
     def __init__(self, steps, gathers):
         self._steps, self._gathers, self._interned = steps, gathers, {}
         self.reached = set()  # rare paths that were taken
-        self.batches = None
+        self.batches, self.declines = None, False
         self.call = cache(self._call)
 
     def start(self, topology, sender, view, restored):
@@ -140,6 +140,13 @@ class Processes:
                 self.reached.add("repeated" if driver.phase == "stepping" else "repeated while out")
                 answers, repeated = (*shell.answers, effect), shell.repeated | {*effect.repeats}
                 return replace(shell, doing="computing", answers=answers, repeated=repeated)
+            case effects.Foresee():
+                hand = copy.copy(shell.hand.content)
+                declines = self.declines and not driver.sender.rank
+                has_dealt = not declines and hand.foresee(effect.members) is not None
+                self.reached.update(["foresaw a deal"] * has_dealt)
+                todo += driver.foreseen(effect.view, has_dealt)
+                return replace(shell, hand=Sealed(hand))
             case effects.More():
                 hand, computed = self.batches.take_dealt(shell.hand.content, shell.computed)
                 answers = (*shell.answers, ("more", computed))

@@ -5,6 +5,8 @@ from msgspec.structs import replace
 
 from firstfault.rank import seats, shares
 from firstfault.rank.driver import core, regroup
+from firstfault.rank.driver.effects import More
+from firstfault.rank.driver.redeal import Redeal
 from firstfault.rank.driver.regroup import NOWHERE
 from firstfault.rank.driver.script import Script
 from firstfault.rank.driver.state import Sum
@@ -209,6 +211,7 @@ FEATURES = {
 @pytest.mark.parametrize("feature", FEATURES)
 def test_no_schedule_trains_a_batch_twice_or_changes_a_step_that_loses_nobody(feature):
     replicas, options, rare = FEATURES[feature]
+    rare = "foresaw a deal" if rare == "dealt anew" else rare  # one loss needs no held step
     assert rare in explored(replicas, 1, 2, 1, **options)
 
 
@@ -259,3 +262,37 @@ def test_a_batch_is_trained_twice_when_a_replica_that_returns_keeps_its_old_shar
 
     monkeypatch.setattr(shares, "deal", trusting)
     caught("trained twice", 2, 1, 1, 2, batches=2, only=[("sit out", 0), ("admit at once", 0)])
+
+
+TWICE = [("sit out", 1), "regroup"]
+
+
+def test_a_replicas_stages_take_a_lost_share_together_whenever_a_regroup_comes():
+    assert "foresaw a deal" in explored(2, 2, 1, 1, batches=2, only=TWICE)
+    model = Model(2, 2, 2, 2, batches=2, only=TWICE)
+    for seed in range(150):
+        model.walk(seed)
+
+
+def test_or_deal_it_with_their_twins_if_one_of_them_declines():
+    reached = explored(2, 2, 1, 1, batches=2, declines=True, only=TWICE)
+    assert {"foresaw a deal", "dealt anew"} <= reached
+
+
+def test_they_part_ways_when_each_goes_by_what_it_has_foreseen_alone(monkeypatch):
+    def alone(self, view, has_dealt, routes, step):
+        self._asked_in = -1
+        if has_dealt:
+            self._script.redo = More(step)
+            self._script.begin_again()
+
+    monkeypatch.setattr(Redeal, "answer", alone)
+    caught("parted ways|stuck", 2, 2, 1, 1, batches=2, declines=True, only=TWICE)
+
+
+@pytest.mark.parametrize("options", [{"standby": 1}, {"standby": 1, "batches": 2}], ids=str)
+def test_a_held_step_with_a_standby(options):
+    assert "repeated" in explored(2, 1, 1, 1, wrong=True, **options)
+    model = Model(3, 2, 2, 4, wrong=True, **options)
+    for seed in range(15):
+        model.walk(seed)

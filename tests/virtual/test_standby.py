@@ -72,6 +72,15 @@ def test_a_host_that_goes_as_the_step_ends_costs_a_regroup_and_little_more(kind,
     assert 10.9 < max(lengths_s(outcome)) <= 10 + most_s
 
 
+def test_a_share_that_is_lost_as_the_step_ends_is_computed_while_the_group_forms():
+    job = JOB | {"microbatches": 3, "standby": 1}
+    early, late = (
+        play(fault("gpu_fatal", "h3", at_s=at_s), job=job, duration_s=38).longest_step_s()
+        for at_s in (23.0, 29.7)
+    )
+    assert 14 < early <= late + 0.01 < early + 0.2
+
+
 def test_a_standby_that_shares_makes_steps_shorter_until_it_is_needed():
     job = JOB | {"microbatches": 5, "standby": 1}
     outcome = play(DEATH, job=job, duration_s=90).outcome

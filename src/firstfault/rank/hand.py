@@ -4,13 +4,14 @@ A share changes only with an answer of the driver, which all ranks of a replica 
 """
 
 from collections.abc import Collection, Mapping
+from functools import lru_cache
 from typing import NamedTuple
 
 from msgspec import Struct
 
 from firstfault.job.spec import Job
 from firstfault.rank import seats, shares
-from firstfault.rank.driver.doubt import Doubt
+from firstfault.rank.driver.doubt import NO_DOUBT, Doubt
 from firstfault.rank.driver.effects import Reduce
 from firstfault.rank.shares import Share
 
@@ -45,6 +46,7 @@ class Hand(Struct):
     seated: seats.Seated = ()  # if the rest are shadows
     heard: dict[int, Share] = {}  # within this step
     is_dealt: bool = False  # likewise, another share or its principal's. It then shadows nobody
+    has_taken: bool = False  # likewise, any deal
     awaited_load: float = 0.0  # likewise, by how much a twin's further work outlasts its own
     first: tuple[int, int] = (-1, -1)  # the latest group, and its first step
     # What is to hold once the driver says so.
@@ -64,7 +66,7 @@ class Hand(Struct):
 
     def open(self, step: int, total: int, members: tuple[int, ...], seated: seats.Seated) -> None:
         self.step, self.total, self.members, self.seated = step, total, members, seated
-        self.heard, self.is_dealt, self.awaited_load = {}, False, 0.0
+        self.heard, self.is_dealt, self.has_taken, self.awaited_load = {}, False, False, 0.0
         self.share = self.share_of(self.replica)
 
     def share_of(self, replica: int) -> Share:
@@ -105,6 +107,18 @@ class Hand(Struct):
         self.hear(deal := self.deal(said, doubt), own)
         return deal.fits, [*changed, *deal.again]
 
+    def foresee(self, present: tuple[int, ...]) -> Deal | None:
+        """What comparing would show, unless twins may no longer have their opening shares."""
+        self.awaited_load = max(self.awaited_load, self.load_of(1))  # for its own pipeline to drain
+        if self.heard or self.has_taken:
+            return None
+        opening = self.step, self.total, self.members, self.seated
+        said, deal = _foreseen(self.job, self.deals_homes, opening, present)
+        if deal.fits:
+            return None
+        self.hear(deal, said.get(self.replica) or self.say(True, False))
+        return deal
+
     def deal(self, said: Mapping[int, Said], doubt: Doubt) -> Deal:
         held = {replica: each.computed for replica, each in said.items() if each.counts}
         sound = {replica: share for replica, share in held.items() if replica not in doubt.left_out}
@@ -131,6 +145,7 @@ class Hand(Struct):
     def take_dealt(self) -> Share | None:
         """The places that it has gained, or None if it must begin again."""
         before, self.share, self.deals_homes = self.share, self.dealt, self.is_to_deal_homes
+        self.has_taken = True
         self.is_dealt |= self.share != before or self.is_to_count
         to_do = _to_do(before, self.share, self.is_to_begin_again)
         self.awaited_load = max(0.0, self.load_of(self.most) - self.load_of(to_do))
@@ -159,6 +174,21 @@ class Hand(Struct):
 
     def _principal(self, replica: int) -> int:
         return seats.principal(self.job, self.seated, replica, self.step)
+
+
+@lru_cache(maxsize=2)  # the simulated ranks of one process all ask the same
+def _foreseen(
+    job: Job,
+    deals_homes: bool,
+    opening: tuple[int, int, tuple[int, ...], seats.Seated],
+    present: tuple[int, ...],
+) -> tuple[Mapping[int, Said], Deal]:
+    """Only the last step's members count on being dealt anything."""
+    hand = Hand(job, present[0], opening[1], deals_homes)
+    hand.open(*opening)
+    shadows, known = hand.shadows(present), sorted(set(present).intersection(hand.members))
+    said = {r: Said(hand.total, deals_homes, hand.share_of(r), r not in shadows) for r in known}
+    return said, hand.deal(said, NO_DOUBT)
 
 
 def _to_do(computed: Share, dealt: Share, begins_again: bool) -> int:

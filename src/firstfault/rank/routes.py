@@ -177,6 +177,11 @@ class Routes:
         return self._within_replica("join")
 
     @property
+    def dealing(self) -> Route:
+        """Over which it finds that all its ranks will take the same part of a lost share."""
+        return self._within_replica("deal")
+
+    @property
     def rescue(self) -> Route:
         """Over which it finds that all its ranks have saved a step for a full restart."""
         return self._within_replica("rescue")

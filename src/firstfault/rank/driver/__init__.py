@@ -8,6 +8,7 @@ state        what one rank's state is as of: decided, applied and prepared
 vote         what rides on a vote, and how twins' digests are judged
 doubt        why a step is held, and which batches are repeated
 regroup      what a new view's claims add up to
+redeal       taking a part of a lost share, before the new group has formed
 group        the group across replicas: forming it, copying state, and reducing
 absence      what a rank that is out of the view checks before it asks to come back
 saves        which checkpoints this rank has written, and which are complete

@@ -171,9 +171,15 @@ class Driver:
             self._regroup(self._stepping)
         return self._advance()
 
-    def offer(self) -> list[Effect]:
+    def offer(self, has_a_share: bool = False) -> list[Effect]:
         """The rank has its own gradient, and keeps it until it is answered."""
         self._script.wait_in("offer")
+        self._script.has_a_share = has_a_share
+        return self._advance()
+
+    def foreseen(self, view: int, has_dealt: bool) -> list[Effect]:
+        """`has_dealt`: some share changes, and this rank knows what its own becomes."""
+        self._stepping.foreseen(view, has_dealt)
         return self._advance()
 
     def seat(self, seated: Seated) -> None:

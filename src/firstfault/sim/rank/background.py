@@ -62,6 +62,9 @@ class Background:
                 process.answer = effect
             case effects.Left() | effects.Overtaken() | effects.Alone() | effects.Fenced():
                 process.answer = effect
+            case effects.Foresee():
+                has_dealt = process.batches.foresee(effect.members)
+                process.asked += driver.foreseen(effect.view, has_dealt)
             case effects.Learned():
                 process.changes += 1
                 if informs_store(process.topology, effect.view, process.sender.rank):

@@ -152,6 +152,11 @@ class Batches:
         self.principal = -1 if self.principal in deal.changed else self.principal
         return deal
 
+    def foresee(self, present: tuple[int, ...]) -> bool:
+        if deal := None if self.is_witness else self.hand.foresee(present):
+            self.principal = -1 if self.principal in deal.changed else self.principal
+        return deal is not None
+
     def take_dealt(self) -> tuple[Share, bool] | None:
         """What it must now compute, and whether that adds to its gradient or replaces it."""
         hand, before = self.hand, self.hand.share

@@ -99,7 +99,7 @@ class Trainer:
                     self._begin_attempt(answer)
                 process.gradient = yield from self._attempt(answer.step)
             process.become("running")
-            answer = yield from process.ask(driver.offer())
+            answer = yield from process.ask(driver.offer(bool(process.batches.total)))
         if isinstance((yield from process.ask(driver.leave(save=True))), effects.Alone):
             yield from self._raise("RuntimeError: this rank left the loop, but others train on")
         process.become("finished")
