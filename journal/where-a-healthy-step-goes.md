@@ -42,6 +42,6 @@ One core of a loaded Xeon, which copies 8.9 GB/s, counting reads and writes. The
   cannot, so none was dropped. Hashing the weights beside the passes would hide 13 ms only because this benchmark sleeps.
 - **Python, for each tensor.** A step lists the model's parameters twelve times, since a script may add one at any line. With
   292 tensors that is 13 ms, and on a GPU the largest cost that is left. A leaner walk took 0.65 ms for 1.13, and was not worth
-  leaning on more of `Module`'s insides. One list for each attempt would be, once something says when it is stale.
+  leaning on more of `Module`'s insides. [A kept walk](one-walk.md) has since taken nine tenths of that away.
 - **Memory.** A rank keeps its gradient until the vote, beside its sum, while DDP frees each as it is copied. That is 0.08 GiB in the
   first job, and our imports are 0.05, so the floor is 1.16 there. The rest is [holes in the heap](overlapping-the-reduction.md#memory).

@@ -44,7 +44,9 @@ def test_it_runs_and_prints_figures(tmp_path, name):
     script = ROOT / "benchmarks" / f"{name}.py"
     command = sys.executable, script, *arguments.format(folder=tmp_path / "made").split()
     environment = os.environ | {"PYTHONPATH": f"{ROOT}:{ROOT / 'src'}"}
-    done = subprocess.run(command, cwd=ROOT, env=environment, capture_output=True, text=True, timeout=75)
+    done = subprocess.run(
+        command, cwd=ROOT, env=environment, capture_output=True, text=True, timeout=75
+    )
     print(done.stdout)
     assert done.returncode == 0, done.stderr
     assert re.search(r"\d", done.stdout)
