@@ -122,6 +122,27 @@ def test_experts_go_on_from_megatrons_checkpoint_and_a_standby_takes_over(tmp_pa
     compare(ours, under_ddp(theirs, SCRIPT, *given, ranks=2), 18)
 
 
+def test_tensor_and_pipeline_parallelism_in_bf16_through_a_kill(tmp_path):
+    given = *USUAL, *ON_THE_CPU, *SHARDED, "--train-iters=8", "--global-batch-size=8", "--bf16"
+    given += "--tensor-model-parallel-size=2", "--pipeline-model-parallel-size=2", "--num-workers=0"
+    cues, shape = ("kill:pass:7:2", "await:pass:0:4"), ["--tp=2", "--pp=2", "--nproc-per-node=2"]
+    ours = under_firstfault(tmp_path / "ours", SCRIPT, *cues, *given, ranks=4, shape=shape)
+    compare(ours, under_ddp(tmp_path / "theirs", SCRIPT, *given, ranks=4), 8)
+
+
+def test_torchrun_goes_on_from_its_checkpoint_and_is_not_overwritten_afterwards(tmp_path):
+    given = *USUAL, *ON_THE_CPU, *SHARDED, "--global-batch-size=4", "--lr-decay-iters=8"
+    given += "--override-opt_param-scheduler", "--save-interval=2", "--save-retain-interval=4"
+    ours, theirs = tmp_path / "ours", tmp_path / "theirs"
+    under_firstfault(ours, SCRIPT, *given, "--train-iters=6", ranks=2)
+    assert {each.name[-1] for each in ours.glob("saved/iter_*")} == {"4", "6"}
+    for folder in ours, theirs:
+        under_ddp(folder, SCRIPT, *given, "--train-iters=8", ranks=1)
+    assert len(logged(ours)) < len(logged(theirs))
+    torch.testing.assert_close(saved(ours, 8), saved(theirs, 8), rtol=0, atol=ROUNDING)
+    under_firstfault(ours, SCRIPT, *given, "--train-iters=9", ranks=2, refusal="without firstfault")
+
+
 def test_arguments_that_cannot_be_honoured_are_refused_by_name(tmp_path):
     given = *USUAL, *ON_THE_CPU, "--train-iters=4", "--global-batch-size=16"
     given += "--exit-interval=2", "--dataloader-type=cyclic"
