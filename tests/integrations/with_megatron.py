@@ -135,6 +135,7 @@ def elastically():
         job, chunks, optimizer, scheduler, forward_step, read, steps=STEPS, **sizes, **start
     ):
         yield result.step, (result.losses.get("loss"), result.grad_norm, result.samples)
+        assert not any(each.grad_data.any() for chunk in chunks for each in chunk.buffers)
         cue("after", result.step)
         dawdle(2)
 

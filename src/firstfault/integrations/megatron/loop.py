@@ -72,7 +72,7 @@ def train(
             optimizer.zero_grad()
             if scheduler:
                 scheduler.step(increment=total * passes.size)
-            job.end(step)
+            passes.end(step)
             yield Result(first_step + step.number + 1, samples(), losses, tokens, norm)
         passes.weights.gather()
 

@@ -57,6 +57,7 @@ class Passes:
         self._tokens = torch.zeros((), dtype=torch.int64, device="cpu")
         self._losses = torch.zeros(MAX_LOSSES, 2, dtype=torch.float64, device="cpu")
         self._names: list[str] = []  # of those
+        self._are_clear = False  # the gradients
         self._sums = [self._tokens, self._losses, *self._experts.sums]
 
     def track(self, scheduler: Any, others: Iterable[Stateful]) -> None:
@@ -87,7 +88,7 @@ class Passes:
         self, step: Step, first_sample: int, forward_step: ForwardStep, data: Data, **options: Any
     ) -> bool:
         """Returns whether the step is decided. `options` go to Megatron's schedule."""
-        first_batch, has_run = self._job.batches, False
+        first_batch = self._job.batches
         self.weights.begin_attempt()
         self._experts.clear()
         for each in self._sums:
@@ -96,9 +97,8 @@ class Passes:
         for dealt in step.rounds(buffers=self._gradients, sums=self._sums):
             if not len(dealt):
                 continue
-            if has_run:  # these are a lost replica's
-                self._clear_gradients()  # they have been set aside, and the buckets must begin anew
-            has_run = True
+            self._clear_gradients()  # any have been set aside, and the buckets must begin anew
+            self._are_clear = False
             numbers = self.numbers(first_sample, (each - first_batch for each in dealt.to_do))
             # Each is drawn only as it begins, so twins' positions compare when their shares differ.
             drawn = (batch for batch in dealt for _ in range(self.group))
@@ -114,6 +114,7 @@ class Passes:
                 )
             next(paced, None)  # which ends the last
             self._note_losses(reports)
+        self._are_clear = False
         return self._job.reduce(step)
 
     def finish(self, batches: int) -> tuple[int | None, dict[str, float]]:
@@ -125,6 +126,11 @@ class Passes:
         self._experts.finish()
         means = (self._losses[:, 0] / self._losses[:, 1]).tolist()
         return tokens, dict(zip(self._names, means, strict=False))
+
+    def end(self, step: Step) -> None:
+        """After the update. A gradient that outlasts its step is copied and saved as state."""
+        self._clear_gradients()
+        self._job.end(step)
 
     @contextmanager
     def _summing(self, running: int) -> Iterator[None]:
@@ -142,8 +148,9 @@ class Passes:
             config.grad_scale_func, config.finalize_model_grads_func = before
 
     def _clear_gradients(self) -> None:
-        for chunk in self._chunks:
+        for chunk in () if self._are_clear else self._chunks:
             chunk.zero_grad_buffer()
+        self._are_clear = True
 
     def _seeded(self, plain: ForwardStep, numbers: Sequence[Iterator[int]]) -> ForwardStep:
         """Every schedule gives each chunk its microbatches in order."""

@@ -91,7 +91,9 @@ class Loop:
         return None if loader is None else reading.Reader(loader, self._args.seed)
 
     def _build_train_valid_test_data_iterators(self, plain: Callable[..., Any], source: Any) -> Any:
-        return one_first(self._together, f"data-{next(self._builds)}", partial(plain, source))
+        found = one_first(self._together, f"data-{next(self._builds)}", partial(plain, source))
+        check_settings("Megatron-LM", {"no iterations or data to train": not self._args.do_train})
+        return found
 
     def _write_args_to_tensorboard(self, plain: Callable[[], None]) -> None:
         if self._progress.iteration == self._progress.first_iteration:
@@ -183,7 +185,7 @@ class Loop:
         progress.validated += _to_validate(args, progress.iteration)
         step, self._step = self._step, None
         if step:
-            self._job.end(step)
+            self._passes.end(step)
         self._logs.commit()
         return result
 
