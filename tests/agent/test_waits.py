@@ -357,6 +357,21 @@ def test_a_main_thread_that_hangs_beside_one_that_communicates_is_reported_withi
     assert any(shot.positions[0].dormant for shot in driver.snapshots())
 
 
+@pytest.mark.parametrize(
+    "statement",
+    ["while time.monotonic() < {}: pass", "time.sleep({})"],
+    ids=["spins", "sleeps"],
+)
+def test_work_that_will_end_reads_just_like_a_hang(tmp_path, statement):
+    """So neither is named within an allowance, or as a first stage with no twin."""
+    waits = []
+    for name, end in (("work", f"{time.monotonic() + 600:.0f}"), ("hang", "4e9")):
+        (tmp_path / name).mkdir()
+        with blocked_in(statement.format(end), tmp_path / name) as rank:
+            waits.append(until(lambda: (wait := WaitReader(rank.pid).read()).stack and wait))
+    assert waits[0] == waits[1]
+
+
 def test_a_poll_for_a_file_reads_just_like_a_poll_of_a_hung_device(tmp_path):
     waits = []
     for name, is_over in (("file", "os.path.exists('/none')"), ("device", "False")):

@@ -114,6 +114,18 @@ PAIRS = {
         [blind("h1", 1, 300)], [fault("straggler", "h1", at_s=44.5, factor=2.2)], [hang("h1", 45.5)],
         {"job": FLAT | {"dp": 3, "elastic": False}, "timing": REAL | {"step_s": 45.0, "pass_s": 15.0}, "duration_s": 140},
     ),
+    "a blind host in steps of 24 s runs at a third of its speed, or hangs": (
+        [blind("h1", 1, 300)], [fault("straggler", "h1", at_s=119.5, factor=3.0)], [hang("h1", 121.0)],
+        {"job": FLAT | {"dp": 3, "elastic": False}, "timing": REAL | {"step_s": 24.0, "pass_s": 8.0}, "duration_s": 181},
+    ),
+    "a rank hangs as all of them load": (
+        [fault("common_cause", "all", id="all", mode="raise")], [fault("gpu_hang", "h1", on="plan", of="all", delay_s=5)], [],
+        {"job": FLAT | {"dp": 3}, "timing": STEPS | {"resync_s": 120.0}, "duration_s": 75},
+    ),
+    "a joiner hangs as it loads": (
+        [fault("gpu_fatal", "h1")], [fault("gpu_hang", "spare0", on="plan", of="gpu_fatal", delay_s=5)], [],
+        {"job": FLAT | {"dp": 3}, "timing": STEPS | {"resync_s": 120.0}, "duration_s": 70},
+    ),
     "a rank hangs in its first round, or takes the step that the site gave": (
         [], [hang("h1", 2.1)], [fault("straggler", "h1", at_s=1.99, factor=10)],
         {"job": FLAT | {"dp": 3, "elastic": False}, "timing": REAL | {"step_s": 2.0, "pass_s": 2.0, "told_step_s": 20.0}, "duration_s": 12},
