@@ -3,9 +3,12 @@
 import msgspec
 import pytest
 
+from firstfault.cli.operate import _as_a_file_has_it
+from firstfault.config.cluster import load_config
 from firstfault.config.job import load_job
 from firstfault.config.loading import ConfigError
 from firstfault.coordinator.api.service import _checked
+from firstfault.coordinator.first_job import first_job
 from firstfault.job.switches import Fabric, regular
 
 JOB = '[job]\nhosts = "n[01-04]"\ndp = 4\nranks_per_host = 1\n'
@@ -77,6 +80,17 @@ def test_so_does_one_with_other_names_than_the_jobs(load):
         load(CLEAN.replace("n[01-02]", "n[1-2]"))
 
 
+def test_only_a_coordinators_first_start_needs_the_file(tmp_path):
+    cluster = tmp_path / "cluster.toml"
+    cluster.write_text(f'[[coordinator]]\nname = "c0"\n{JOB}topology = "topology.conf"\n')
+    config = load_config(cluster)  # as an agent does
+    with pytest.raises(ConfigError, match=r"topology\.conf"):
+        first_job(config, has_a_past=False)
+    assert first_job(config, has_a_past=True).switches == ()
+    (tmp_path / "topology.conf").write_text(CLEAN)
+    assert len(first_job(config, has_a_past=False).switches) == 3
+
+
 def test_tables_are_checked_alike(load):
     tables = '[[job.switches]]\nname = "s0"\nhosts = "n[01-04]"\n'
     assert list(shape(load(keys=tables))) == ["s0"]
@@ -86,8 +100,7 @@ def test_tables_are_checked_alike(load):
 
 @pytest.mark.parametrize(("keys", "count"), [("", 0), ("hosts_per_rack = 2\nracks_per_pod = 1", 4)])
 def test_no_rack_is_guessed_and_a_job_that_is_sent_keeps_its_switches(load, keys, count):
-    sent = msgspec.json.decode(msgspec.json.encode(job := load(keys=keys)))
-    del sent["timing"]["slack"]
+    sent = msgspec.json.decode(msgspec.json.encode(_as_a_file_has_it(job := load(keys=keys))))
     assert (len(job.switches), _checked(sent).switches) == (count, job.switches)
     with pytest.raises(ValueError, match="names no `topology` file"):
         _checked(sent | {"topology": "topology.conf"})

@@ -76,7 +76,7 @@ def _checks(path: Path, offline: bool) -> Iterator[Check]:
         config = load_config(path)
         job = config.job_spec()
     except ConfigError as error:
-        yield from (Check("FAIL", str(path), problem) for problem in error.problems)
+        yield from (Check("FAIL", error.source, problem) for problem in error.problems)
         return
     yield Check("ok", "configuration", f"{path} is valid")
     yield from _sizing(config, job)

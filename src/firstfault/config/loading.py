@@ -47,7 +47,7 @@ _IN_TOML_TERMS = {
 
 class ConfigError(ValueError):
     def __init__(self, source: str, problems: list[str]) -> None:
-        self.problems = problems
+        self.source, self.problems = source, problems
         noun = "error" if len(problems) == 1 else "errors"
         count = f"at least {MAX_PROBLEMS}" if len(problems) >= MAX_PROBLEMS else len(problems)
         heading = f"{source or 'the configuration'} has {count} {noun}:"

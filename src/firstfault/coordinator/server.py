@@ -22,6 +22,7 @@ from firstfault.coordinator.call_server import CallServer
 from firstfault.coordinator.calls import Grant, Question
 from firstfault.coordinator.core import CoordinatorCore, Effect, Forbidden, FromHost, FromPeer
 from firstfault.coordinator.endpoint import Endpoint
+from firstfault.coordinator.first_job import first_job
 from firstfault.coordinator.front_links import FrontLinks
 from firstfault.coordinator.gateway_reports import GatewayReports
 from firstfault.coordinator.ledger_disk import LedgerDisk
@@ -81,7 +82,7 @@ class Server:
         self._core = CoordinatorCore(
             name,
             config.names,
-            config.job_spec(),
+            first_job(config, has_a_past=bool(facts or archived.slot)),
             machine.now(),
             nonce=secrets.randbits(62),
             log=facts,

@@ -15,6 +15,7 @@ from firstfault.coordinator.api.indexing import keep_indexed
 from firstfault.coordinator.api.reports import Reports
 from firstfault.coordinator.api.service import Service
 from firstfault.coordinator.api.tokens import read_tokens
+from firstfault.coordinator.first_job import first_job
 from firstfault.coordinator.local import LocalClient
 from firstfault.store.reader import EvidenceReader
 from firstfault.wire import tls
@@ -47,7 +48,8 @@ async def serve(config: Config, name: str, local: LocalClient) -> None:
         secure["ssl_certfile"] = tls.certificate_path(config.credentials, Peer("coordinator", name))
     elif not is_loopback(host):
         raise ValueError(f"the API may not listen on {host} without credentials")
-    service = Service(name, local, Reports(EvidenceReader(me.data)), me.data, config.job_spec())
+    job = first_job(config, has_a_past=True)  # it is used only after a `recover`
+    service = Service(name, local, Reports(EvidenceReader(me.data)), me.data, job)
     settings = uvicorn.Config(
         create_app(service, tokens),
         host,
