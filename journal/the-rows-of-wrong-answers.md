@@ -48,6 +48,34 @@ That has a cost. A hang there in steps of 19 to 27 s used to be named within the
 - **`python -S`.** The manual of 0.3.0 excludes it. `PYTHONWARNINGS` can make such a Python import a module, but it changes every script's warnings, and would not help with operations outside the dispatcher. The verdict now says that no rank was seen to communicate.
 - **A hang's margin.** It is wide because the fault comes after six steps, from which the usual step is known poorly. The figure is true, and the report says "under". The limit of 5 s holds once 32 steps are known.
 
-## Still open
+## The last three
 
-**A log that just stops.** Six lines in `Leads.completed` make such a host the first lead: name nobody if every listed host has only a gap of the kind `stops`. We built that, and it changed 46 other answers. Six of those are an independent tester's folders, whose keys accept only `attributed` or `ambiguous` for a dead host whose log stops. They hold the same evidence as the expected failure, so no rule passes both. Rewriting those keys would ease an outside check, and would take the name from the commonest case, to cover one that needs a cut at exactly the last step and a second fault with no trace. We left it.
+**A log that just stops.** Six lines in `Leads.completed` make such a host the first lead. We built that, and it changed 46 other answers. Six of those are an independent tester's folders, whose keys accept only `attributed` or `ambiguous` for a dead host whose log stops. We then looked for what tells them apart: the launcher's lines, the steps' stamps, a torn last line, trailing zeros. There is nothing. A whole set of logs less one file's last lines equals a dead host's, line for line, and a power cut tears lines too. A lead would take the name from the commonest case, to cover input that is not the job's logs and a fault with no trace. So the answer stays, and now says what it rests on. Writing the pair showed a second false statement: the verdict cleared the earliest and the loudest host, though either could be the origin. It no longer does.
+
+**A rank that spins for its neighbour.** A wait in a custom kernel looks like a hang.
+
+| Option | Outcome |
+|---|---|
+| Excuse only a spinning CPU | On a GPU that wait shows as a wait for the device |
+| Excuse it only if a library such as NVSHMEM is loaded | A guess, which a site's own kernel defeats |
+| Always a lead, if a host that it can talk to had stopped by then | A second real hang would never be tested, and would return to the pool |
+| A lead, and at the stall limit a candidate beside that host | Chosen |
+
+The cost is that two GPUs that hang together in one replica get one ambiguous verdict at the stall limit, where each was named after 11 s. In an unchanged script that goes for any two. Our first try also counted a host whose agent is silent and whose kernel answers, and so lost the name of a plain hang beside a starved agent. Such a host now counts only once it is shown to be frozen. So a spinner is still named if its peer freezes whole and has no real-time stand-in.
+
+**A replaced replica that trains on.** No coordinator is on a step's path, so a plan that no agent hears fences nobody.
+
+| Option | Outcome |
+|---|---|
+| Call it undecidable: the cut came just before the plan, or just after | True of one record, but not of two |
+| Ranks stop when their agent loses the coordinators | Healthy training must go on without a quorum |
+| A sit-out first | The checker, the audit and the screens all take a sit-out for a replica that stopped |
+| A `Withdraw`, and the plan once an agent holds that view | Chosen. The plan came 0.03 to 0.45 s later in the runs that we read, and the others regroup once, as before |
+
+A replica with a dead process or device skips it. We got three things wrong at first. Ranks in a mismatch can finish no step either, and making them wait changed which replica looked stopped. Only a twin's agent could acknowledge, so with all of those dead the plan never came. And the report's history did not know the record, and failed on a verdict about a withdrawn replica.
+
+## Late verdicts
+
+- **No witness.** In a job of three hosts, one had no port and one was quarantined, so nobody probed the third until spares came, after 92 s. A dead GPU does not stop a host from probing. It is now named after 51 s.
+- **Storage in a start-up.** An allowance is for work, and hid a dead file system for 300 s in one seed and 540 s in another. An agent now looks up the path on which its rank sleeps: 50.5 s in the first. Our first try looked up every path that a loading rank read, once a second, which at 131,072 ranks would add that many requests to the slowest part of a restart. It now does so only for a thread that has stopped waking.
+- **The rest** have a twin run with no such fault that leaves the same evidence for the whole minute: a fault behind another, a hang in a load, a long pass or a shared pause, and a host with no agent in long steps. We tried to think of an exact answer for a GPU that dies just before its peer's port does. Both hosts would be a true list, but it would restart a job that TCP's back-off is about to resume, to save 3 s.

@@ -8,10 +8,10 @@ from firstfault.evidence.positions import Pause
 from tests.attribution.scene import Scene, dp, recv
 
 
-def stuck(still_s, pauses=(), peer_later_s=0):
+def stuck(still_s, pauses=(), peer_later_s=0, **more):
     scene = Scene(timeout_s=600)
     answered = {f"h{n}": ("answered", 100.0) for n in range(6)}
-    scene.report(3, recv(2, 3), still_s=still_s, probes=answered)
+    scene.report(3, recv(2, 3), still_s=still_s, probes=answered, **more)
     scene.report(2, recv(3, 2), done=[recv(2, 3)], still_s=2.0, pauses=pauses, probes=answered)
     scene.events[-1] = replace(scene.events[-1], hlc=peer_later_s * 10**9)
     for rank in (0, 4, 1, 5):
@@ -33,6 +33,12 @@ def test_a_pause_from_before_its_wait_excuses_nothing():
 @pytest.mark.parametrize(("later_s", "answer"), [(1, ("attributed", "h3")), (5, None)])
 def test_its_report_must_be_later_than_its_peers_last_move(later_s, answer):
     assert stuck(54, peer_later_s=later_s).answer() == answer
+
+
+@pytest.mark.parametrize(("still_s", "rule"), [(54, None), (63, "port_down")])
+def test_nor_is_a_port_that_it_can_do_without_named_for_such_a_wait(still_s, rule):
+    verdict = stuck(still_s, (Pause(8, 4, 59.0, ago_s=2.0),), port_down_s=900.0).verdict()
+    assert (verdict and verdict.findings[0].rule) == rule
 
 
 def test_the_verifier_rejects_a_wait_that_its_controls_pause_explains():

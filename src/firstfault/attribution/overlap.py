@@ -8,13 +8,24 @@ was so. Either test here can only put a proof off, until the waiter has reported
 from collections.abc import Iterable, Sequence
 
 from firstfault.attribution.facts import Facts
+from firstfault.attribution.graph import Node
 from firstfault.attribution.verdict import FIRST_PROVISIONAL_RULES
 from firstfault.evidence.positions import Position
 
 SKEW_S = 0.1
 
 
-def outlasts(facts: Facts, waiter: Position, peers: Iterable[Position]) -> bool:
+def stayed_as_peers_finished(facts: Facts, node: Node) -> bool:
+    waiters = node.waiters
+    hosts = facts.hosts(waiter.rank for waiter in waiters)
+    far = [rank for rank in node.finished if (facts.host(rank),) != hosts]
+    seen = [at for rank in far if (at := facts.positions[rank])]
+    peers = [*seen, *(facts.last_seen[rank] for rank in far if rank in facts.last_seen)]
+    longest = max(waiters, key=lambda each: each.still_s)
+    return _outlasts(facts, longest, peers) and are_later(facts, waiters, seen)
+
+
+def _outlasts(facts: Facts, waiter: Position, peers: Iterable[Position]) -> bool:
     """Whether it has waited well beyond the pauses that its peers made meanwhile.
 
     Those began about when its wait did, so this compares no clocks.
