@@ -41,3 +41,17 @@ def test_a_replica_does_not_sit_out_for_a_port_that_falls_while_the_job_waits_fo
     job = {"tp": 1, "pp": 1, "dp": 4, "ranks_per_host": 1}
     outcome = outcome_of(scene(fault("host_freeze", "h1"), unused, job=job))
     assert not [text for text in outcome.violations if text.startswith("dropped: replica 2")]
+
+
+@pytest.mark.parametrize(("for_s", "plans"), [(20, 0), (300, 1)])
+def test_a_port_that_dies_in_a_long_pass_is_named_before_anyone_waits(for_s, plans):
+    scenario = scene(
+        fault("nic_down", "h0", at_s=32.9, for_s=for_s),
+        job={"tp": 4, "pp": 1, "dp": 2, "ranks_per_host": 2, "elastic": False},
+        timing={"step_s": 30.0, "pass_s": 30.0, "collective_timeout_s": 600.0},
+        duration_s=200,
+    )
+    outcome = outcome_of(scenario)
+    (verdict,) = outcome.verdicts
+    assert verdict.hosts == ["h0"] and verdict.after_s <= 6
+    assert (len(outcome.plans), outcome.violations) == (plans, [])
