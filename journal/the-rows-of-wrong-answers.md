@@ -61,7 +61,7 @@ That has a cost. A hang there in steps of 19 to 27 s used to be named within the
 | Always a lead, if a host that it can talk to had stopped by then | A second real hang would never be tested, and would return to the pool |
 | A lead, and at the stall limit a candidate beside that host | Chosen |
 
-The cost is that two GPUs that hang together in one replica get one ambiguous verdict at the stall limit, where each was named after 11 s. In an unchanged script that goes for any two. Our first try also counted a host whose agent is silent and whose kernel answers, and so lost the name of a plain hang beside a starved agent. Such a host now counts only once it is shown to be frozen. So a spinner is still named if its peer freezes whole and has no real-time stand-in.
+The cost is that two GPUs that hang together in one replica get one ambiguous verdict at the stall limit, where each was named after 11 s. In an unchanged script that goes for any two. Our first try also counted a host whose agent is silent and whose kernel answers, and so lost the name of a plain hang beside a starved agent. Such a host now counts only if its silence began just as the stall did.
 
 **A replaced replica that trains on.** No coordinator is on a step's path, so a plan that no agent hears fences nobody.
 

@@ -52,6 +52,20 @@ def test_two_that_spin_may_each_be_waiting_for_the_other(busy):
     assert stopped({2: busy, 3: busy}).answer() == ("ambiguous", "h2", "h3")
 
 
+@pytest.mark.parametrize(
+    ("silent_s", "answer"),
+    [
+        (LONG + 0.4, ("ambiguous", "h2", "h3")),
+        (60, ("attributed", "h2")),
+        (3, ("attributed", "h2")),
+    ],
+)
+def test_nor_is_it_named_beside_a_host_that_may_have_frozen_as_it_stopped(silent_s, answer):
+    scene = stopped({2: BUSY[0]}, probes={"h3": ("silent", LONG, False, True)}, absent=[3])
+    scene.silence(3, silent_s, kernel_answers=True)
+    assert scene.answer() == answer
+
+
 def test_one_that_still_spins_once_the_other_is_named_becomes_a_candidate():
     named = Ruled("hang", "attributed", ("h3",), False, incident=1, trouble="stuck", ranks=(3,))
     verdict = stopped({2: BUSY[0], 3: {}}).verdict(ruled=(named,))

@@ -6,7 +6,7 @@ its replica and those tied to it, or any host of an unchanged script. It is a le
 the stall limit, it is a candidate beside those hosts, and so gets its diagnosis.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from functools import cached_property
 from math import inf
@@ -38,18 +38,28 @@ class Stops:
         has_own_cause = facts.snapshots[host].noted or facts.snapshots[host].port_down_s is not None
         if facts.bundle.rules_version < FIRST_PROVISIONAL_RULES or has_own_cause or not may_wait:
             return ()
+        if any(host in x.hosts and x.outcome == "attributed" for x in facts.bundle.ruled):
+            return ()  # it was shown to have stopped first, and reports are not all of one age
         # Whoever stopped only once this stall was already unusual did not cause it.
         since_s = at.still_s - at.allowed_s - timing.settled_after_s(at.usual_s)
         since_s -= timing.unseen_s
-        replicas = range(facts.job.dp)
         tied = facts.topology.closure([facts.topology.replica(at.rank)])
-        stopped = (
-            other
-            for replica in (tied if facts.job.elastic else replicas)
-            for other, for_s in self._by_replica.get(replica, {}).items()
-            if other != host and for_s >= since_s
-        )
-        return tuple(sorted(set(stopped), key=facts.places.__getitem__))
+        replicas = tied if facts.job.elastic else set(range(facts.job.dp))
+        ours = (self._by_replica.get(replica, {}).items() for replica in replicas)
+        stopped = {other for each in ours for other, for_s in each if for_s >= since_s}
+        stopped.update(self._may_have_frozen(at, replicas))
+        return tuple(sorted(stopped - {host}, key=facts.places.__getitem__))
+
+    def _may_have_frozen(self, at: Position, replicas: set[int]) -> Iterator[str]:
+        """A starved agent looks the same, so the silence must have begun just as the stall did."""
+        facts, reach, timing = self._case.facts, self._case.reach, self._case.facts.timing
+        longest_s = at.still_s + max(timing.step_s, at.usual_s) + timing.unseen_s
+        for host, silence in facts.silences.items():
+            is_mute = reach.kernel_answers(host) and not reach.is_up(host)
+            is_then = at.still_s - at.usual_s <= silence.for_s <= longest_s
+            is_ours = host in facts.places and replicas & facts.replicas_at(facts.places[host])
+            if is_mute and is_then and is_ours:
+                yield host
 
     @cached_property
     def _by_replica(self) -> dict[int, dict[str, float]]:
