@@ -8,6 +8,8 @@ from collections.abc import Callable
 from functools import partial
 from math import inf
 
+from msgspec.structs import replace
+
 from firstfault.agent.core.contract import METRIC_PREFIX
 from firstfault.effects import Now
 from firstfault.evidence.events import SYMPTOM_ROLES
@@ -65,7 +67,9 @@ class RankShell:
             workload=around.setting.workload, cascade_s=self._scenario.clock.cascade_ms / 1000,
         )  # fmt: skip
         self._core.use_links(around.physics.links)
-        self._timers, self._alarm_s, self._due_s = around.timers, inf, self._core.wake_at
+        self._timers, self._due_s = around.timers, self._core.wake_at
+        self._alarm_s = self._rings_s = inf  # on its own clock, and on the machine's
+        self._moved_s = -inf, -inf  # likewise
         self._made_up_s = around.setting.made_up_s
         self._as_of_s = self._ran_at_s = time.monotonic()  # of its latest input
         self._core.gpu = gpu_address(assignment.local_rank)
@@ -143,12 +147,13 @@ class RankShell:
             self._as_of_s = min(at_s, time.monotonic())
 
     def _wake(self) -> None:
-        if time.monotonic() < self._alarm_s:
+        if time.monotonic() < self._rings_s:
             return  # an earlier alarm took the place of this one
-        rang_s, self._alarm_s = self._alarm_s, inf
+        rang_s, self._alarm_s, self._rings_s = self._alarm_s, inf, inf
         if self._watch and self._queued is None:
             self._watch.woke("rank_late", self._due_s)
-        self._apply(self._core.tick, rang_s)
+        # One that has been put off since must not move its clock.
+        self._apply(self._core.tick, rang_s if self._core.wake_at <= rang_s else -inf)
 
     def _read_view(self) -> None:
         if self._client:
@@ -177,10 +182,11 @@ class RankShell:
             else:
                 self._do(effect)
         due_s = self._core.wake_at
-        self._due_s = due_s if due_s > self._ran_at_s else self._ran_at_s
         if due_s < self._alarm_s:
-            self._alarm_s = due_s
-            self._timers.add(due_s, self._wake)
+            # Messages that come before it may be as late as this rank is. It catches up by halves.
+            self._alarm_s, self._rings_s = due_s, due_s + (self._ran_at_s - self._as_of_s) / 2
+            self._timers.add(self._rings_s, self._wake)
+        self._due_s = max(due_s, self._rings_s, self._ran_at_s)
         if self._watch:
             self._watch.look(self._core)
         if not self._publishing and self._core.changes != self._published:
@@ -252,6 +258,10 @@ class RankShell:
         if self._client:
             progress = self._core.progress()
             self._published_epoch = progress.epoch
+            if self._made_up_s:  # its agent holds this against the machine's clock
+                if progress.moved_at_s != self._moved_s[0]:
+                    self._moved_s = progress.moved_at_s, self._ran_at_s
+                progress = replace(progress, moved_at_s=self._moved_s[1])
             self._client.publish(progress)
 
     def _exit(self, code: int) -> None:
