@@ -13,7 +13,7 @@ from math import inf
 
 import msgspec
 
-from firstfault.attribution.case import Case, name_hosts, name_ranks, outcome_for
+from firstfault.attribution.case import Case, name_hosts, outcome_for
 from firstfault.attribution.facts import waits_beyond_its_host
 from firstfault.attribution.results import Draft
 from firstfault.attribution.verdict import FIRST_PROVISIONAL_RULES
@@ -95,9 +95,9 @@ def beside(case: Case, hung: Draft, awaited: Sequence[str]) -> Draft | None:
         hung,
         rule="spinning",
         outcome="ambiguous",
-        summary=f"{name_ranks(hung.ranks)} on {host} hung, or spun in wait for "
-        f"{name_hosts(awaited)} in an operation that is not watched",
+        summary=f"{hung.summary}, perhaps in wait for {name_hosts(awaited)} in an operation that "
+        "is not watched",
         hosts=hosts,
         proof=hung.proof and msgspec.structs.replace(hung.proof, shape="spin"),
-        check="If the job has no such operation, as a custom kernel, it hung too.",
+        check="If the job has no such operation, as a custom kernel, it stopped by itself.",
     )
