@@ -62,3 +62,14 @@ whether other ranks die with this one, which is what keeps a job-wide kill from 
 | Touch the gradients' room on a thread, while the joiner waits for the boundary | 0.35 s on paper | Built as `8815132`, and taken out. Five alternating runs gave 10.1 s (9.4 to 11.2). In three, the survivors' pause was 0.4 to 0.7 s in place of 0.2, and the peak 3.3 to 3.4 GiB in place of 3.0. Without it, four more runs gave 9.9 s, pauses of 0.05 to 0.3 s, and 2.95 to 3.18 GiB |
 | A spare that has already imported torch | 3.2 s, which would win the row | Not built. A script that sets `OMP_NUM_THREADS` or `MKL_CBWR` before its imports would compute otherwise on a spare than on its twins. An agent also finds a rank again by the variables that it was started with. torchft would gain the same |
 | Skip the warm-up if the twins' own first attempt was quick | 2 s | On a GPU it never is, so the second path would serve only this benchmark |
+
+## Why survivors still wait
+
+We looked again, on paper, for a rejoin that nobody waits for. A joiner's load can take any time, since it runs the script's code. For twins
+to train on meanwhile, the joiner must then catch up, and so take steps faster than they do. It cannot: an update is the script's own block,
+passes and all. Only under a global batch could it run an empty block with a mean that its twins had kept, at one gradient's memory for each
+step that it lags.
+
+An unreleased design hid just the weights' transit: the joiner ran one step on old weights, and was a witness in the next. On two real replicas
+with 1 GB of weights, the pause fell from 0.52 and 0.67 s to 0.38 and 0.23. It was off under a global batch, cost one more replica-step, and
+still waited for the load. It is not ported.

@@ -42,7 +42,28 @@ All four were found on paper, and each has a test.
 
 ## Figures
 
-FIGURES
+`experiments/checkpoints/stall.py`: 302 MB, one core a rank, three alternating runs on an idle machine. Each figure is a run's median of six checkpoints.
+
+| | Before | In slices |
+|---|---|---|
+| Stall with 4 replicas, s | 0.71, 0.64, 0.65 | 0.30, 0.45, 0.34 |
+| The same with no pass to confirm the record, as beside a shadow | 0.37, 0.44, 0.31 | 0.09, 0.17, 0.11 |
+| With 16, where single steps vary by 0.3 s | 0.33, 0.64, 0.45 | 0.07, 0.26, −0.11 |
+| The writer's peak with 4 replicas, MiB. It is 850 to 910 before any checkpoint | 1,202, 1,218, 1,249 | 1,002, 1,018, 985 |
+| With 16 | 1,204, 1,236, 1,205 | 934, 966, 1,012 |
+
+So the save itself is at its limit, and **the target of 0.1 s is missed** wherever twins [repeat a batch](the-passes-of-the-checks.md) after it. With under five replicas that holds the step, for two passes and a second sum. The target for memory is missed too, since a rank is at 1.2 of DDP's peak without any checkpoint, and a slice adds to that.
+
+Slices alone gave 0.51 s with three replicas on busy cores, and 0.32 s with no confirmation. Later changes, in one run each:
+
+| Change | Gain |
+|---|---|
+| No whole digest in the step before, since slices that differ are never saved | 0.03 s |
+| No snapshot for healing at the top of that step and the next | 0.02 s, by a profile |
+| Copying, hashing and checking each 512 KB while it is in the cache | 34 to 27 ms for 75 MB, alone. Not taken, since it needs a second path beside the GPU's |
+| `O_DIRECT` | 26 to 2 ms of CPU, alone. Not taken: it needs a fallback for some file systems, could not be tried from pinned memory, and a GPU's host has idle cores |
+
+Loading was not timed, since it gains only on shared storage. A test counts the bytes that each rank reads.
 
 ## Starting from another program's folder
 

@@ -152,7 +152,7 @@ def test_weights_that_part_after_a_copy_end_the_job_with_both_causes_and_no_host
 def test_a_weight_that_flips_in_a_joiners_only_twin_is_not_copied_to_it(job):
     done = job(AFTER_A_COPY, "host", 1)
     assert all(note["weight"] < 100 for note in done.notes)
-    assert done.status == 1 and "Linear['weight'] differs between replicas" in done.output
+    assert done.status == 1 and "Linear['weight'] differs between replica 1 and" in done.output
 
 
 LEFTOVER = """

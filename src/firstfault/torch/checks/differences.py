@@ -108,8 +108,8 @@ class Differences:
             time.sleep(OTHER_SHARD_S)
         more, odd = len(keys) - MAX_NAMED_KEYS, ", ".join(map(str, order.replicas))
         named = ", ".join(keys[:MAX_NAMED_KEYS] + [f"and {more} more"] * (more > 0))
-        who = f"replica {odd} and the rest, again and again,"
-        who = "replicas" if order.split or may_heal else who
+        who = f"replica {odd} and the rest" + ", again and again," * (not may_heal)
+        who = "replicas" if order.split else who
         what = f"{named or 'tracked state'} differs between {who} after {order.step} steps"
         if said and not any(bars for _, bars in said) and state.reusable().keys() >= set(keys):
             self._runtime.restart(f"{what}, and no majority says which is right")
