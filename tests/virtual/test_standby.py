@@ -200,6 +200,21 @@ def test_it_is_waited_for_once_a_seat_is_vacant():
     assert job.outcome.step_batches[-3:] == [4] * 3 and lengths_s(job.outcome)[-1] > 7
 
 
+def test_its_trials_do_not_hold_a_step_that_has_lost_a_seated_replica():
+    slow = fault("straggler", "spare2", at_s=4.47, factor=1.5)
+    job = JOB | {"dp": 3, "standby": 2, "coordinators": 1, "microbatches": 1}
+    tables = SHADOW | {"job": job, "seed": 44}
+    played = play(slow, fault("host_crash", "h2", at_s=29.25), duration_s=50, **tables)
+    assert played.outcome.steps_at_s[-1] > 44 and len(played.sit_outs) < 10
+
+
+def test_nor_is_it_dropped_while_it_may_cover_for_one():
+    slow = fault("straggler", "spare0", at_s=9.85, factor=1.5)
+    tables = SHADOW | {"job": JOB | {"pp": 1, "dp": 2, "standby": 2}}
+    played = play(slow, fault("host_freeze", "h0", at_s=12.6, for_s=5.3), duration_s=23, **tables)
+    assert played.sit_outs == [(0,)]
+
+
 def test_a_slow_replica_that_has_a_seat_is_waited_for():
     assert not play(fault("straggler", "h1", at_s=13.0), duration_s=40, **SHADOW).sit_outs
 

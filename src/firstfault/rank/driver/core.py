@@ -319,7 +319,7 @@ class Driver:
             whole_view=self._state.whole_view,
             joining=joining,
             stands_by=(has_no_seat := self.has_no_seat),
-            shadows=has_no_seat and script.is_routine,
+            shadows=has_no_seat and script.is_routine and not self._absence,
             awaited_load=own.awaited_load if pending and not own.pending else 0.0,
             warming_up=(own.state, state) == ("running", "loading") and not self._script.waits,
             stepped_at_s=stepped_at_s,

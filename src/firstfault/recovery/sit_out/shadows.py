@@ -7,7 +7,7 @@
    it sits out again. The others regroup behind their passes, and it is timed once more.
 4. If they were not, it stays. If they keep being slow, `laggards` names its host.
 
-While a seat is vacant it is no shadow, and is waited for as any replica is.
+While a seat is vacant it may cover for that, and is waited for as any replica is.
 """
 
 from collections.abc import Iterator
@@ -35,10 +35,14 @@ class Shadows:
         # Admitted after they lagged, and not yet seen to have decided a step. The ledger may
         # long have called them healed, which says only that they hold the state.
         self.on_trial: set[int] = set()
+        self._dropped_in: dict[int, tuple[int, int]] = {}  # by replica: that view, and the step
 
     def on_record(self) -> None:
         state = self._state
-        lagged = (replica for replica in state.replicas.sitting if has_lagged(state, replica))
+        lagged = [replica for replica in state.replicas.sitting if has_lagged(state, replica)]
+        for replica in (each for each in lagged if not state.view.trains(each)):
+            if (view := state.replicas.since(replica)) != self._dropped_in.get(replica, (0,))[0]:
+                self._dropped_in[replica] = view, self._roster.step
         self.on_trial = set(filter(state.view.trains, self.on_trial.union(lagged)))
         self.on_trial &= state.view.returned.keys()
 
@@ -48,13 +52,16 @@ class Shadows:
         self.on_trial = {replica for replica in self.on_trial if not self._has_stepped(replica)}
         if not state.job.standby or state.view.stopping:
             return {}
-        found = {r: part for r in self.on_trial if (part := self._slow_in_its_last_try(r, limits))}
+        # Each drop makes the group form again, so a second in one step could hold that for ever.
+        step = self._roster.step
+        due = (r for r in self.on_trial if self._dropped_in.get(r, (0, -1))[1] != step)
+        found = {r: part for r in due if (part := self._slow_in_its_last_try(r, limits))}
         is_anyone_late = self._heard.longest_late_s() >= limits.lull_s
         unseated = self._unseated() if found or is_anyone_late else set()
         settled = filter(self._has_stepped, unseated)
         found |= {r: part for r in settled if (part := self._awaited(r, unseated, limits, now_s))}
-        going = state.topology.closure(found)
-        is_free = going <= unseated and len(state.replicas.holders - going) >= state.sized.seats
+        is_whole = len(state.replicas.holders - unseated) >= state.sized.seats
+        is_free = is_whole and state.topology.closure(found) <= unseated
         return {replica: part.host for replica, part in found.items()} if is_free else {}
 
     def _has_stepped(self, replica: int) -> bool:
