@@ -18,6 +18,8 @@ optimizer = torch.optim.AdamW(model.parameters(), 0.1)
 schedule = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
 job.track(model, optimizer, schedule)
 for total in job.phases([3, 6, 8]):
+    if "opens" in sys.argv:
+        job.export(f"before-{total}")
     for step in job.steps(total, manual=True):
         with step:
             if "all die" in sys.argv and step.number == 7:
@@ -55,7 +57,7 @@ def alike(done, first):
 
 def test_a_job_goes_on_from_an_export_also_after_a_full_restart(job):
     first = job("first", None, "exports")
-    assert alike(job("second", "'within'", "all die"), first)
+    assert alike(job("second", "'within'", "all die", "opens"), first)
 
 
 def test_one_from_between_two_phases_must_say_so(job):

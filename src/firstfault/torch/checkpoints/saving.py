@@ -68,8 +68,8 @@ class Late(Struct):
     is_to_stop: bool = False
 
 
-class _Unchecked(Exception):
-    """A save is given up, since no twin has come to its step."""
+class _Needless(Exception):
+    """A save is given up, since no twin has come to its step, or twins have saved a later one."""
 
 
 class Checkpoints:
@@ -421,7 +421,7 @@ class Checkpoints:
         poll_s = RECORD_POLL_S / 16
         while not self._is_checked(view, step):
             if self._gives_up.is_set():
-                raise _Unchecked
+                raise _Needless
             self._is_written.set()
             self._gives_up.wait(poll_s := min(2 * poll_s, LONGEST_POLL_S))
 
@@ -458,8 +458,9 @@ class Checkpoints:
         if self.trouble or self.slicing.has_left_files:
             self.slicing.has_left_files = False
             with suppress(OSError, Unusable):
-                self._folder.clear_failed(view, step)
-        with suppress(_Unchecked), self._reporting(f"the checkpoint of step {step} was not saved"):
+                self._folder.clear_failed(view, step, only_own=not self.trouble)
+        failure = f"the checkpoint of step {step} was not saved"
+        with suppress(_Needless), self._reporting(failure), self._unless_pruned(view, step):
             generation, host = self._assignment.generation, self._assignment.host
             replaces = step == self.doubted_step
             self._folder.save(
@@ -518,6 +519,16 @@ class Checkpoints:
             with suppress(OSError, Unusable):
                 self._folder.give_up(view)
             raise RefusalError(f"cannot use the checkpoint folder: {error}") from None
+
+    @contextmanager
+    def _unless_pruned(self, view: View, step: int) -> Iterator[None]:
+        """A writer that was paused may find that its twins have taken its folder away."""
+        try:
+            yield
+        except FileNotFoundError:
+            if (latest := self._folder.latest_complete(view)) and latest.step > step:
+                raise _Needless from None
+            raise
 
     @contextmanager
     def _reporting(self, failure: str) -> Iterator[None]:
