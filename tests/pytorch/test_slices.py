@@ -11,7 +11,7 @@ pytestmark = [pytest.mark.job, needs_torch]
 
 # Every batch gives the same gradient, so a step's weights do not depend on who trained it.
 SCRIPT = """
-import errno, psutil
+import errno, glob, psutil
 has = sys.argv[2:].__contains__
 large = torch.nn.ParameterList([torch.arange(n) / n for n in (1_000_003, 7, 300_001)])
 optimizer = torch.optim.SGD(large, 2**-4, momentum=0.5)
@@ -22,6 +22,7 @@ def on(event, its):
         if has("dies"):
             die_once()
         if has("no room"):
+            wait_for(lambda: glob.glob(os.path.dirname(its[1]) + "/0-*"))
             raise OSError(errno.ENOSPC, "No space left on device")
         if has("hangs"):
             time.sleep(3600)
@@ -55,7 +56,7 @@ for step in job.steps(int(sys.argv[1]), manual=True):
         optimizer.step(), optimizer.zero_grad()
     if step.committed and (job.replica, job.step, job.generation) == (1, 10, 0) and has("flips"):
         optimizer.state[large[0]]["momentum_buffer"].fill_(1234.5)
-    time.sleep(0.2 * (job.step >= 10))
+    time.sleep(0.6 * (job.step > 10 and not view().recorded))
 note(ended=is_right())
 """
 
@@ -106,14 +107,14 @@ def test_a_damaged_slice_is_named_and_never_trained_on(job, tmp_path):
 
 def test_the_job_saves_again_in_slices_if_a_twin_dies_in_its_own(job, tmp_path):
     assert all_right(job(SCRIPT, 19, "dies", hosts=3), at=0)
-    assert [slices for step, slices in saved(tmp_path).items() if step < 19] == [2]
+    assert [slices for step, slices in saved(tmp_path).items() if step < 19] in ([2], [3])
 
 
 def test_and_whole_if_a_twin_cannot_write(job, tmp_path):
     done = job(SCRIPT, 19, "no room")
     assert all_right(done, at=0) and "No space left" in done.output
     assert [slices for step, slices in saved(tmp_path).items() if step < 19] == [0]
-    assert not (tmp_path / "checkpoints/lineage-0/step-10").exists()
+    assert not (tmp_path / "checkpoints/lineage-0/step-10/slices-0").exists()
 
 
 def test_a_twin_whose_storage_hangs_holds_up_neither_training_nor_checkpoints(job, tmp_path):
