@@ -14,7 +14,7 @@ from torchtitan import train
 from torchtitan.tools.logging import logger
 
 import firstfault.torch
-from firstfault.integrations import check_hooks, check_settings, check_version
+from firstfault.integrations import check_hooks, check_settings, check_version, join
 
 _HOOKS = "batch_generator forward_backward_step init_distributed train train_step"
 _REFUSED = (
@@ -39,7 +39,7 @@ class Trainer(train.Trainer):  # type: ignore[misc]
         folder = Path(config.job.dump_folder, config.checkpoint.folder)
         keep = config.checkpoint.keep_latest_k or None
         # Only after the join does a refusal end the job.
-        self.job = firstfault.torch.join(folder, config.checkpoint.interval, keep)
+        self.job = join(folder, config.checkpoint.interval, keep)
         check_version("torchtitan", "0.2.2", "0.3")
         check_hooks("torchtitan", train.Trainer, _HOOKS)
         check_settings("torchtitan", {name: attrgetter(name)(config) for name in _REFUSED})

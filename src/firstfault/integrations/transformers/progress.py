@@ -17,7 +17,6 @@ class Progress(Uncompared):
     _OF_TRAINER = (
         "_tr_loss", "_total_loss_scalar", "_globalstep_last_logged", "_initial_global_step",
         "_initial_num_input_tokens_seen", "current_flos", "_trained_s", "_is_stopping",
-        "_earlier_bests",
     )  # fmt: skip
 
     def __init__(self, trainer: Any) -> None:

@@ -7,7 +7,7 @@ import copy
 import math
 import shutil
 import time
-from collections.abc import Sequence, Sized
+from collections.abc import Sized
 from dataclasses import dataclass
 from functools import partial
 from itertools import chain
@@ -52,9 +52,7 @@ class Trainer(transformers.Trainer):  # type: ignore[misc]
         by_steps = args.save_strategy == "steps" and 1 <= args.save_steps < CHECKPOINT_STEPS
         every = int(args.save_steps) if by_steps else CHECKPOINT_STEPS
         self._together = Together.join(NAME, Path(args.output_dir, "firstfault"), every)
-        self.job, self._checkpoint_steps = self._together.job, every
-        # What was best at the job's last two checkpoints, to which a restart may go back.
-        self._earlier_bests: list[str] = []
+        self.job, self._rotation = self._together.job, self._together.rotation
         settings.check(args)
         self._progress, self._ranks = Progress(self), self.job.replicas
         self._rounds: loaders.Rounds | None = None  # of the evaluation that is running
@@ -262,8 +260,6 @@ class Trainer(transformers.Trainer):  # type: ignore[misc]
             conclude("on_epoch_end")
             if not self.control.should_training_stop:
                 self._begin_epoch()
-        if (step.number + 1) % self._checkpoint_steps == 0 and state.best_model_checkpoint:
-            self._earlier_bests = [*self._earlier_bests[-1:], state.best_model_checkpoint]
         is_over = self.control.should_training_stop or place.epoch >= state.num_train_epochs
         if is_over and state.global_step < state.max_steps:
             self._is_stopping = True
@@ -296,6 +292,7 @@ class Trainer(transformers.Trainer):  # type: ignore[misc]
     def _finalize_training(self, trial: Any, num_train_samples: float, start_time: float) -> Any:
         if self.state.best_model_checkpoint:  # `Trainer` would do this in all replicas at once
             self._rotate(keeps_latest=self.args.save_total_limit != 1)
+        self._rotation.end()
         self._together.sweep(self.args.output_dir)
         return super()._finalize_training(trial, num_train_samples, time.time() - self._trained_s)
 
@@ -347,8 +344,11 @@ class Trainer(transformers.Trainer):  # type: ignore[misc]
         state, plain = self.state, super()._save_checkpoint
         self.store_flos()
         best = Path(self._get_output_dir(None), f"checkpoint-{state.best_global_step}")
+        if state.best_model_checkpoint:  # which may be from before the job
+            self._rotation.note(Path(state.best_model_checkpoint))
         if state.best_global_step == state.global_step or best.exists():
             state.best_model_checkpoint = str(best)
+            self._rotation.note(best, int(self.job.step))
 
         def save(draft: Path) -> None:
             self._draft, best = draft, state.best_model_checkpoint
@@ -359,7 +359,7 @@ class Trainer(transformers.Trainer):  # type: ignore[misc]
             state.save_to_json(draft / f"checkpoint-{state.global_step}" / "trainer_state.json")
 
         self._together.write(self.args.output_dir, save)
-        self._rotate(keeps_latest=True, for_later=self._earlier_bests)
+        self._rotate(keeps_latest=True)
 
     def _save_rng_state(self, output_dir: str) -> None:
         """The stock `Trainer` looks for a file of each rank."""
@@ -368,7 +368,7 @@ class Trainer(transformers.Trainer):  # type: ignore[misc]
         for rank in range(1, self.args.world_size):
             shutil.copyfile(first, first.with_stem(f"rng_state_{rank}"))
 
-    def _rotate(self, keeps_latest: bool, for_later: Sequence[str] = ()) -> None:
+    def _rotate(self, keeps_latest: bool) -> None:
         """A replica may be behind the job, so it leaves alone all that is later than its step."""
         state, limit = self.state, self.args.save_total_limit or 0
         found = map(Path, transformers.trainer_utils.sort_checkpoints(self._get_output_dir(None)))
@@ -376,8 +376,7 @@ class Trainer(transformers.Trainer):  # type: ignore[misc]
         spared = [*past[-1:] * keeps_latest, Path(state.best_model_checkpoint or "")]
         excess = max(len(past) - limit, 0) if limit > 0 else 0
         for each in [each for each in past if each not in spared][:excess]:
-            if each not in map(Path, for_later):
-                self._together.remove(each)
+            self._rotation.remove(each, int(self.job.step))
 
 
 def _step_of(checkpoint: Path) -> float:

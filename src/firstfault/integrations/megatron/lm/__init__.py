@@ -32,12 +32,9 @@ __all__ = ["make_elastic"]
 
 
 def make_elastic(
-    checkpoints: str | os.PathLike[str] | None = None, checkpoint_steps: int = 100, **options: Any
+    checkpoints: str | os.PathLike[str] | None = None, checkpoint_steps: int = 100
 ) -> None:
-    """Call it before the arguments are parsed. `checkpoints` is by default in `--save`.
-
-    `options` go to `firstfault.torch.join`.
-    """
+    """Call it before the arguments are parsed. `checkpoints` is by default in `--save`."""
     if not world.is_in_a_job():
         raise RefusalError("start this script with `firstfault run --elastic`")
     check_hooks("megatron-core", training, HOOKS)
@@ -55,7 +52,7 @@ def make_elastic(
         folder = checkpoints or (args.save and Path(args.save, "firstfault"))
         # Only after the join does a refusal end the job.
         place = Path(folder or tempfile.mkdtemp()).absolute()
-        together = Together(place, checkpoint_steps, **options)
+        together = Together(place, checkpoint_steps)
         arguments.check(args, has_folder=bool(folder))
         Loop(together, args).install()
 
