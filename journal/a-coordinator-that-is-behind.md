@@ -72,10 +72,35 @@ Living in the past has a trap, which we met only at 20 s behind. A coordinator t
 that host, and closed the verdict on it as resumed. The calm that a closing needs is now counted in what has been read too. The
 fuzzer had not found it, since it drew no such lag and looked for no false closing.
 
-That far behind, a hang is named after 109 s, and two other runs had no plan within 127 s. A cluster's run with deciders 5 to 17 s
-behind took 92 s. That is open. One lead: any pause of over 2.5 heartbeats makes a coordinator doubt all that it hears, and draft
-nothing, until it has read past the pause. If pauses come more often than it is seconds behind, that never ends. Only what was in
-the pipe can be that old, so dating each run at its front would end the doubt sooner.
+That far behind, a hang was named after 109 s, and a cluster's run with deciders 5 to 17 s behind took 92 s. We printed what the rules
+lacked at each look of the first. The backlog explained 21 s. Three things made the rest, and each row has those above it too.
+
+| Cause | Change | The hang is named after |
+|---|---|---|
+| | | 109 s |
+| Any 1.25 s without a heartbeat taken was a pause. All was then doubted, and nothing drafted, until it had read past that: 22 s each time, and again at the next. `status` meanwhile said that it was not behind | A pause counts only if it is longer than the coordinator was behind already | 91 s |
+| A heartbeat kept its host's place in the queue, and so overtook the report that it named. That report was then skipped, or never counted | A host's reports go on its turn, with its heartbeat | 75 s |
+| It asked for a fresh report twice a second. The answers filled the agent's window of eight, so the latest never left the host | It waits for an answer before it asks again | 41 s |
+
+The cluster's history was not kept, so that its 72 s were these three is likely, and not shown.
+
+## A bundle of one moment
+
+The next run at 131,072 ranks named a sound host, with deciders 3 to 8 s behind. Its old report, of a wait, was in one bundle with a
+peer's new one, which had ended that operation. The fuzzer then found the same kind by itself (`standby`, seed 91011).
+
+A heartbeat vouches that a report still holds, for less time than a peer must have held still. We had aged that by how far all
+was read, and taken it to be enough. It bounds how old a report can be, and not how *new* the one beside it is.
+
+| Option | Result |
+|---|---|
+| Mend that rule | It is not the only one. Any rule that holds a still rank against a twin can meet it |
+| Leave out a report until all that arrived before it has been read | Right, and slow: a host that reports every few seconds never counts. Hangs took 65 and 95 s at 20 s behind |
+| Keep a host's last few reports, and take the one that held at that moment | Kept. Fronts date each report. If a heartbeat named it before it came, its predecessor's end is not known, and that one is dropped |
+
+Each question now costs a whole backlog, even of a host whose front is quick. So a coordinator that is behind asks for twins'
+positions as soon as a replica sits out, and for the suspect's ages along with them. Each of six faults is named within 60 s at 20 s
+behind. A coordinator that is over half a minute behind cannot meet that deadline.
 
 ## Real coordinators on too few cores
 
