@@ -5,15 +5,15 @@ python -m benchmarks.deciding_without SAVING HOSTS
 
 import gc
 import sys
+from itertools import count
 
 from msgspec.structs import replace
 
 from benchmarks import deciding_cost, light_hosts
 from firstfault.coordinator import backlog
-from firstfault.coordinator.decider import repeats, rests
+from firstfault.coordinator.decider import pull, repeats, rests
 from firstfault.observe.roster import Roster
-from firstfault.recovery.sit_out.heard import Heard
-from firstfault.recovery.sit_out.twins import Twins
+from firstfault.recovery.sit_out import heard
 
 
 def without(saving: str) -> None:
@@ -26,9 +26,12 @@ def without(saving: str) -> None:
         case "still":
             light_hosts.Crowd._beat = lambda *arguments: replace(beat(*arguments), still=0)
         case "groups":
-            Heard.not_just_waiting = lambda heard, _: set(heard._troubled)
-        case "twins":
-            Twins._may_be_passed = lambda *_: True
+            heard.Heard.not_just_waiting = lambda parts, _: set(parts._troubled)
+        case "crowds":
+            heard.CROWD_REPLICAS = sys.maxsize
+        case "status":
+            turns = count()
+            pull.Pull.changes = property(lambda _: next(turns), lambda *_: None)
         case "rest":
             rests.SHORT_REST_S = 0.0
         case "witnesses":
@@ -36,7 +39,7 @@ def without(saving: str) -> None:
                 h for h in hosts if not roster.is_heard(h, now_s) or roster.beats[h].unplugged
             }
         case _:
-            raise SystemExit("Give repeats, kinds, still, groups, twins, rest or witnesses.")
+            raise SystemExit(f"No saving is called {saving}. This file lists them.")
 
 
 if __name__ == "__main__":

@@ -42,6 +42,7 @@ The simulator's checker did not object to the false verdict, since it names nobo
 | Age all that hosts say by how far it has read | Kept. It lives a little in the past, and subtracts that from how long a stall has lasted |
 | Let it propose after its peers | Built, and removed. Coordinators fall behind together, so it only added a second |
 | Pass heartbeats that tell of a failure ahead of the rest | Built, and removed. They overtook their hosts' own reports, which then never counted as current. With 2.2 s passes a dead port was named after 18 s, and a hang not at all |
+| The same, once a host's reports went on its turn | Built, and removed. Over four hosts, a dead one sat out after a mean of 4.8 s for 5.2 with 2.2 s passes, and of 10.4 for 10.1 with 6 s |
 
 ## What else kept it behind
 

@@ -62,13 +62,67 @@ shook hands, so it was probably missed there.
 - **The core is all that the process does.** The next run there spent 97% of 70 s on comparing stores with a peer, and 33 s on
   verifying one verdict. This benchmark has one coordinator and no store, and saw neither.
 
-## What stands in the way
+## The second round: a crowd's changes
 
-With real agents at 16,384 hosts, on a cluster's slower machines, the process still takes 0.5 to 0.9 core through overlapping
-faults, and reports wait 1 to 8 s for their acks. Far more hosts report there than in this benchmark.
+With real agents the process still took 0.5 to 0.9 core. Reading the code for what a benchmark that never falls behind would miss found two things.
 
-- A repeat costs 2.7 µs, in seven tables that are out of the cache. Two of them keep the same times, for the roster and for probing.
-  If fronts kept presence, and told only of hosts that are overdue, repeats would cost nothing.
-- Every record changes every host's slot, and so costs one change for each, of 20 to 45 µs.
-- The rules examine the same 128 reports at each look.
-- At the full rate, fronts and the network do twice the work. The cluster's coordinator machines were then 15 to 30% idle.
+- **A loop.** Heartbeats that had waited in the queue showed the slot from before the latest record. Each then took the usual way, and its
+  host was sent its orders again, by four writes to the fronts. So a record made a coordinator that was behind further behind. Whether
+  orders are owed now goes by how far it has read, and a crowd gets one message.
+- **Status.** In a stall each one walked every stalled host, for 50 to 90 ms, and the API passes on ten a second. The benchmark now asks as often.
+
+Then the design. A record, a checkpoint or a late step changes every heartbeat in the same way. So a front splits each into what is its
+host's own and its *kind*, and passes on by kind all whose own part is as before. The deciding process takes one of each kind in
+full. For the rest it stamps a column of times, keeps the bytes, and moves late hosts between groups.
+
+| Option | Result |
+|---|---|
+| Fronts hold whole replicas, and sum each up | Not built. Swaps would move connections, and fronts would need the ledger's state. What is summed up is of a kind, and not of a replica |
+| Fronts keep presence, and tell only of the overdue | Not built. Any rule may want any host's latest counters, so the bytes must come anyway. With the times in one array, a repeat costs 1.3 µs, from 2 to 2.7 |
+| Fronts sort by kind | Kept. In a small job of real agents through a hang, 80% of heartbeats were repeats, 11% changes of kind, and the rest mostly a few witnesses' |
+
+BENCH
+
+Each saving alone, by `deciding_without`, in single runs on a busy machine where the stall took 0.16 with all:
+
+| Without | A stall |
+|---|---|
+| Changes passed on by kind | 0.29 |
+| Leaving out of the looks a group that most replicas stand in | 0.20 |
+| Keeping the list of stalled hosts between two of `status` | 0.18 |
+
+Twins' lulls are now gathered once for a host's eight shards, and witnesses, the pool and the holders once for each record. Those were not timed alone.
+
+**On machines**, at 131,072 ranks and with only the fronts' part, deciders were level in the calm and 1 to 4 s behind in faults, 8 at worst. That run
+showed one more loop. Two seconds into a wait, 2,048 hosts were asked to report. Their answers put the deciders behind just as a dead host was being
+found, and made bundles of up to 2.9 MB. No verdict that needs them comes before 50 s, so that ask now waits 2 s for each 2,048 hosts.
+
+**Wrong guesses.** We took heartbeats for the cost in a stall, and an operator's `status` was twice all the rest. And the first version made looks
+dearer, at 0.10 for 0.05, since they then decoded the heartbeats that hearing had spared.
+
+## Greeting, with TLS
+
+A handshake took 4.3 ms at each end, and we had assumed 1. Most was the key exchange: these machines' OpenSSL is configured to prefer P-384.
+With X25519 it takes 1.3 ms, and with P-256 1.6. We did not pin a group. That would override a site's policy, and shut out the hybrid groups
+that newer releases of OpenSSL prefer. So 16,384 hosts cost the fronts 70 core-seconds here, and the gateways as much.
+
+GREET
+
+On machines, one restarted coordinator had heard nobody after 95 s. Its kernel answered in over 3 s, so each of 33,000 links gave up and tried afresh, which
+kept it so. A link's time-out now doubles, up to what makes 1,500 tries a second of them all.
+
+## A million ranks, on paper
+
+That is 131,072 hosts. Heartbeats are stretched past 65,536, so 131,072 come a second. The figures are ours at 16,384 hosts, in proportion, in the order in which each would hurt.
+
+| What | At a million ranks | What it would take |
+|---|---|---|
+| Greeting | 262,144 handshakes are 340 to 1,100 core-seconds, so one to three minutes on eight cores. The port's backlog of 4,096 overflows throughout | Relays, one for each rack or pod, so that a coordinator has a thousand connections |
+| The fronts | 50 µs a heartbeat on the cluster's machines is 7 cores, and one machine's TCP for a quarter of a million connections | The same |
+| Orders | Every record goes to every host from each coordinator: about 3 core-seconds, on a sit-out's path | The same, as a tree |
+| The rules | Each look makes lists of all ranks, and of each suspect's 8,192 twins: 0.1 to 0.3 s, so a verdict comes up to a second later | Positions in a sparse table |
+| Timing hosts | 35 µs each is 4.6 s a round. Rounds are 24 s apart, so a slow host is named that much later | Columns, summed by the fronts |
+| Bundles | Each names every host, and holds up to 2,048 reports | The job by reference |
+| Repeats | 0.17 core | Nothing |
+
+So the deciding process is no longer first. The connections are. Before any of these, a fault every 90 s with 100 s to recover means that some replica is always out.
