@@ -181,6 +181,7 @@ def test_one_that_wakes_after_its_directory_was_replaced_changes_nothing_in_the_
     zombie = thinner(data)
     data.rename(tmp_path / "aside")
     end = written(data, follow_ups([3, 4]), volume_values=1)
+    thinner(data)
     zombie.thin(2)
     assert kept(data, end) == [True, True]
 
