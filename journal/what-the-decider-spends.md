@@ -81,7 +81,8 @@ full. For the rest it stamps a column of times, keeps the bytes, and moves late 
 | Fronts keep presence, and tell only of the overdue | Not built. Any rule may want any host's latest counters, so the bytes must come anyway. With the times in one array, a repeat costs 1.3 µs, from 2 to 2.7 |
 | Fronts sort by kind | Kept. In a small job of real agents through a hang, 80% of heartbeats were repeats, 11% changes of kind, and the rest mostly a few witnesses' |
 
-BENCH
+At 65,536 hosts it now takes 0.31 core while calm, 0.41 for a dead host, 0.46 for a hang and 0.63 in the stall, in one run. The dead host is named after
+4.0 s and the hang after 10.0, as at 16,384. That benchmark has no queue and no sockets.
 
 Each saving alone, by `deciding_without`, in single runs on a busy machine where the stall took 0.16 with all:
 
@@ -105,8 +106,6 @@ dearer, at 0.10 for 0.05, since they then decoded the heartbeats that hearing ha
 A handshake took 4.3 ms at each end, and we had assumed 1. Most was the key exchange: these machines' OpenSSL is configured to prefer P-384.
 With X25519 it takes 1.3 ms, and with P-256 1.6. We did not pin a group. That would override a site's policy, and shut out the hybrid groups
 that newer releases of OpenSSL prefer. So 16,384 hosts cost the fronts 70 core-seconds here, and the gateways as much.
-
-GREET
 
 On machines, one restarted coordinator had heard nobody after 95 s. Its kernel answered in over 3 s, so each of 33,000 links gave up and tried afresh, which
 kept it so. A link's time-out now doubles, up to what makes 1,500 tries a second of them all.
