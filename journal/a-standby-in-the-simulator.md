@@ -48,7 +48,7 @@ The next table is arithmetic from those runs, for 24,576 GPUs and 32 microbatche
 
 A pass is repeated at each patrol and after each checkpoint, which is 1.4% of the time. A shadow does both for nothing.
 
-Prepared successors were an earlier design, which started a silent host's replacement during the wait for its verdict. Their rows take its measurement, 6 replica-steps lost in place of 9 with 30 s to start, as saving the start's four steps for the host and the hang. They need 16 idle spares too, and can fail a sound host.
+Prepared successors were an earlier design, which started a silent host's replacement during the wait for its verdict. Its own code, `bfe2d516`, ran the same job and faults, and dropped 5, 6 and 6 replica-steps, where today's with no standby drops 5, 10 and 10. It has no global batch in its simulator, so that row takes the same saving. They need 16 idle spares too, and can fail a sound host.
 
 What we had guessed wrongly:
 
@@ -64,4 +64,4 @@ Reading every use of the replica count found what the fuzzer had not. The coordi
 
 ## Left
 
-A slow shadow holds every step until it is named, as any slow host does: 53 s in all at half speed. Dropping it at once costs a regroup, but a replica that is out is not timed. It would return and be dropped for ever, or be named as flaky, which is false. It needs a verdict from its passes alone, which today exists only from four times slower.
+A slow shadow held every step until it was named. [A slow shadow](a-slow-shadow.md) has how that was mended.

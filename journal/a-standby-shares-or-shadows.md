@@ -56,4 +56,15 @@ We first made sharing the default, since it needs no roles. But a 193rd replica 
 
 ## Left
 
-A shadow is in every sum, so its own faults cost the others what any replica's do. Frozen, it held one step for 1.8 s. At half speed it doubled five steps before it was swapped. With a 5% error it held one step for 4.1 s, where the prototype took 13.4: [the passes of the checks](the-passes-of-the-checks.md) has why that cannot be zero.
+A shadow is in every sum, so its own faults cost the others what any replica's do. Frozen, it held one step for 1.8 s. At half speed it doubled five steps, until [a later change](a-slow-shadow.md). With a 5% error it held one step for 4.1 s, where the prototype took 13.4: [the passes of the checks](the-passes-of-the-checks.md) has why that cannot be zero.
+
+## A gap of 1.6e-12
+
+[An outside test](an-outside-test-of-standbys-and-trees.md) found that gap from plain PyTorch, against a target of 1e-12. It took the worst of every step's gradients and weights, each relative to its own norm, and its model had a parameter of one element. That gradient is a sum which can nearly cancel.
+
+| Worst relative gap | Weights | Gradients | The lone element's gradient |
+|---|---|---|---|
+| Plain PyTorch against itself in another order, 12 runs (`experiments/standby/order_of_additions.py`) | 2.4e-16 | 7.7e-16 | 2.2e-12 |
+| That test's own model and check, on two new runs with a standby and kills, 300 steps | 3.7e-15 | 4.8e-15 | 5.5e-14 |
+
+So the order of additions alone gives such a gap, in just that place. The original runs were not kept, so it is not proven that theirs lay there too.
