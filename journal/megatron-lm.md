@@ -45,13 +45,16 @@ Each run below agreed with torchrun: weights and moments within 2e-5, and each l
 | Run | On |
 |---|---|
 | A ramp and a sharded optimizer with both overlaps, through a kill, a freeze and a full restart | The 0.19.2 package; `pretrain_gpt.py` of 0.16.1 |
-| Experts with a bias, from Megatron's checkpoint, with a standby, and kills in an evaluation and in a save | The package |
+| Experts with a bias, from Megatron's checkpoint, with a standby, and kills in an evaluation and in a save | The package; `pretrain_gpt.py` of 0.16.1 |
 | Tensor size 2 by two stages in bf16, with a kill | The package |
+| Those three, by `make test-megatron-lm` | `pretrain_gpt.py` of 0.19.2 |
 | Once: an interleaved pipeline with the loss for each token, TensorBoard and a kill | `pretrain_gpt.py` of 0.19.2 |
 | Once: experts over two ranks, with a kill | The package |
 | Once: dropout with a kill, beside our own run on one replica | The package |
 
-Every failure on the way was the stand-in's or the test's. Without Transformer Engine, 0.16.1's router reads an undefined name, and the distributed optimizer cannot load into a new Adam. We also took the thresholds of 0.19's ramp for samples, and they are tokens.
+With experts, 0.16.1's logged z-loss was 0.25% from ours on two ranks. It logs only its last rank's share, and ours is the whole batch's, so that release is compared on one rank.
+
+Every other failure was the stand-in's or the test's. Without Transformer Engine, 0.16.1's router reads an undefined name, and the distributed optimizer cannot load into a new Adam. We also took the thresholds of 0.19's ramp for samples, and they are tokens.
 
 ## What is left
 

@@ -119,7 +119,11 @@ def test_experts_go_on_from_megatrons_checkpoint_and_a_standby_takes_over(tmp_pa
     shutil.copytree(theirs, ours)
     cues = "kill:eval:0:5", "await:pass:1:9", "kill:save:1:16"
     under_firstfault(ours, SCRIPT, *cues, *given, ranks=2, standby=1)
-    compare(ours, under_ddp(theirs, SCRIPT, *given, ranks=2), 18)
+    # Megatron-LM 0.16 logs only its last rank's share of the z-loss.
+    is_old = (
+        CHECKOUT and not Path(CHECKOUT, "megatron/core/transformer/moe/moe_logging.py").exists()
+    )
+    compare(ours, under_ddp(theirs, SCRIPT, *given, ranks=1 if is_old else 2), 18)
 
 
 def test_tensor_and_pipeline_parallelism_in_bf16_through_a_kill(tmp_path):
