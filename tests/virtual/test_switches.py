@@ -46,6 +46,14 @@ def test_nor_for_a_replica_that_hangs():
     assert not any(switches for switches, _ in named(fault("gpu_hang", "h4", "h5"))[0])
 
 
-def test_a_host_that_dies_elsewhere_at_that_moment_has_its_own_verdict():
-    verdicts, _ = named(fault("switch_down", "rack2"), fault("host_crash", "h9"))
-    assert verdicts == [(["rack2"], ["h4", "h5"]), ([], ["h9"])]
+@pytest.mark.parametrize(("kind", "at_s"), [("host_crash", 3.0), ("nic_down", 1.0)])
+def test_a_host_that_is_lost_elsewhere_has_its_own_verdict(kind, at_s):
+    faults = fault("switch_down", "rack2"), fault(kind, "h9", at_s=at_s)
+    verdicts, _ = named(*faults, timing={"collective_timeout_s": 8.0}, duration_s=15)
+    assert sorted(verdicts) == [([], ["h9"]), (["rack2"], ["h4", "h5"])]
+
+
+@pytest.mark.parametrize("kind", ["host_crash", "nic_down"])
+def test_but_one_that_leaves_just_as_the_rack_does_shows_a_wider_cause(kind):
+    verdicts, _ = named(fault(kind, "h4", "h5", "h9"), timing={"collective_timeout_s": 8.0})
+    assert verdicts == [([], ["h4", "h5", "h9"])]

@@ -3,15 +3,17 @@
 A switch is named if it is over two or more of them, no host under it answers, and none has a fatal
 record. A rack is often one replica, so ranks that stop together show nothing. Hosts that it does
 not explain get a verdict of their own, so that a switch's verdict lists only those that it cut off.
+But if they left in the same way and the same second, all have some wider cause, and none is named.
 """
 
 from collections.abc import Collection, Iterator, Sequence
-from itertools import islice
+from itertools import islice, product
 
 from firstfault.attribution.case import Case
 from firstfault.attribution.results import Draft, Need, Results
 from firstfault.attribution.verdict import FIRST_PROVISIONAL_RULES
 
+TOGETHER_S = 1.0
 MAX_IDLE_PROBED = 4  # under each leaf; one that answers is enough
 
 
@@ -64,8 +66,19 @@ def explained(case: Case, drafts: list[Draft]) -> tuple[list[Draft], tuple[str, 
         behind = _behind(case, switches)
         if (within := [each for each in absent if behind.issuperset(each.hosts)]) == absent:
             return absent, switches
+        if any(_left_together(case, x, y) for x in absent if x not in within for y in within):
+            break
         absent = within
     return drafts, ()
+
+
+def _left_together(case: Case, one: Draft, other: Draft) -> bool:
+    def ages_s(draft: Draft) -> list[float]:
+        silences = filter(None, map(case.facts.silences.get, draft.hosts))
+        return [each.for_s for each in silences] or [draft.proof.window_s if draft.proof else 0.0]
+
+    pairs = product(ages_s(one), ages_s(other)) if one.rule == other.rule else ()
+    return any(abs(ours - theirs) < TOGETHER_S for ours, theirs in pairs)
 
 
 def _behind(case: Case, switches: Sequence[str]) -> frozenset[str]:
