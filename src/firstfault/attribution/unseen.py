@@ -14,8 +14,9 @@ from firstfault.attribution.elimination import are_unseen, owed_out_of_sight, pa
 from firstfault.attribution.graph import Node
 from firstfault.attribution.results import Draft, Lead, Need, Results
 from firstfault.attribution.stalls import TIMED_OUT_SHARE
-from firstfault.attribution.verdict import Link, Proof
+from firstfault.attribution.verdict import FIRST_PROVISIONAL_RULES, Link, Proof
 from firstfault.evidence.positions import Position
+from firstfault.job import channels
 from firstfault.job.spec import MAX_STALL_LIMIT_S, SETTLED_FACTOR
 
 # A host that nobody reports is named this long after it was last known to move, if it is late.
@@ -150,7 +151,10 @@ def _may_be_at_fault(case: Case, node: Node, is_uncorroborated: bool) -> bool:
     owing = [facts.silences[each] for each in facts.hosts(node.blockers)]
     if any(_was_behind(case, silence, node) for silence in owing):
         return False
-    if is_uncorroborated and not (facts.heals(waiter.rank) and waiter.view >= facts.view.regroup):
+    is_current = facts.bundle.rules_version >= FIRST_PROVISIONAL_RULES
+    regroups = is_current and channels.label(node.op.channel) == "regroup"  # as its view asks
+    has_followed = (regroups or facts.heals(waiter.rank)) and waiter.view >= facts.view.regroup
+    if is_uncorroborated and not has_followed:
         return True  # no view has shown that it is alive
     if any(silence.never_heard or silence.has_a_gap for silence in owing):
         return False  # the silence is older than its count, and may be older than the wait
