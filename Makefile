@@ -20,7 +20,13 @@ TORCH_TESTS ?= tests/pytorch tests/run tests/titan
 # the tests supply the one name that they use. The older release in the venv is tested too.
 MEGATRON_PACKAGE := $(VENV)/megatron-lm
 
-.PHONY: demo install-tests test test-untimed test-processes test-bugs test-megatron-lm test-torch test-gpu test-slurm lint
+# Kubernetes' programs come from conda-forge and Debian. Tests that need them skip without them.
+KUBE := $(abspath $(VENV))/kube
+export PATH := $(PATH):$(KUBE)/server/bin
+KUBELETS := PATH="$(KUBE)/node/bin:$(KUBE)/node/usr/bin:$(KUBE)/node/usr/lib/cni:$$PATH" \
+	$(BIN)/python -m tests.kube.cluster 6
+
+.PHONY: demo install-tests test test-untimed test-processes test-bugs test-megatron-lm test-torch test-gpu test-slurm test-kubernetes kube-shell kube-tools lint
 
 demo: $(VENV)/.installed
 	$(BIN)/firstfault demo
@@ -61,6 +67,16 @@ test-gpu: $(VENV)/.installed-test
 test-slurm: $(VENV)/.installed-test
 	FIRSTFAULT_TEST_SLURM=1 $(BIN)/pytest -q tests/slurm
 
+# The Helm chart under real kubelets, in namespaces of their own. It needs root, and etcd.
+test-kubernetes: $(VENV)/.installed-test $(KUBE)/server/.installed $(KUBE)/node/.installed
+	$(KUBELETS) $(BIN)/pytest -v -x tests/kube/test_kubelets.py
+
+kube-shell: $(VENV)/.installed-test $(KUBE)/server/.installed $(KUBE)/node/.installed
+	$(KUBELETS) bash
+
+# With these, `test` and `test-processes` also try the chart, on a real API server.
+kube-tools: $(KUBE)/server/.installed
+
 lint: $(VENV)/.installed-test
 	$(BIN)/ruff check .
 	$(BIN)/ruff format --check .
@@ -75,7 +91,7 @@ $(VENV)/.installed: pyproject.toml | $(BIN)/pip
 	touch $@
 
 $(VENV)/.installed-test: pyproject.toml | $(BIN)/pip
-	$(BIN)/pip install -q -e ".[test,lint,torch,transformers,lightning,megatron,etcd]" torch==2.13.0
+	$(BIN)/pip install -q -e ".[test,lint,torch,transformers,lightning,megatron,etcd,kubernetes]" torch==2.13.0
 	$(BIN)/pip install -q --upgrade --no-deps --target $(MEGATRON_PACKAGE) --only-binary :all: \
 	  --python-version 3.12 --ignore-requires-python megatron-core==0.19.2
 	touch $@
@@ -83,4 +99,14 @@ $(VENV)/.installed-test: pyproject.toml | $(BIN)/pip
 $(TORCH_VENV)/.installed: pyproject.toml
 	$(PYTHON) -m venv $(TORCH_VENV)
 	$(TORCH_VENV)/bin/pip install -q -e ".[test,torch]" torch==$(TORCH) $(TORCH_EXTRAS)
+	touch $@
+
+$(KUBE)/server/.installed:
+	micromamba create -qy -p $(@D) -c conda-forge kubernetes-server=1.34 kubernetes-client=1.34 kubernetes-helm=4
+	touch $@
+
+$(KUBE)/node/.installed:
+	micromamba create -qy -p $(@D) -c conda-forge kubernetes-node=1.34 coredns
+	cd $(@D) && apt-get download containerd runc containernetworking-plugins busybox-static \
+		&& for package in *.deb; do dpkg -x $$package .; done
 	touch $@

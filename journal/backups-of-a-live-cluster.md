@@ -25,3 +25,7 @@ The first version used the end of a search for events as its barrier, since that
 So `/v1/barrier` waits 2.6 s, which covers that grace and one retry. With it, the test's backup is confirmed.
 
 Without a quorum, the copy is still written, with exit status 4. An operator who is about to run `recover` needs a backup more than anyone.
+
+## A restore
+
+A restored disk is an old disk, and may have forgotten votes that it cast. The ledger already treats such a disk so: it catches up before it votes. So a restore needed no code, only a test under load. The audit takes backups amid its faults, and checks each against what had been acknowledged before it began.

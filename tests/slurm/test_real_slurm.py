@@ -2,6 +2,8 @@
 
 import os
 import shutil
+import subprocess
+import sys
 import tempfile
 import time
 from pathlib import Path
@@ -127,3 +129,19 @@ def test_ranks_get_to_save_after_scancel(partition):
     partition.until("the job is gone", lambda: partition.state(job) == "CANCELLED")
     assert len([*partition.home.glob("saved-*")]) == 2
     assert (partition.status()["condition"], partition.named()) == ("ended", [])
+
+
+def test_a_job_moves_off_a_node_that_is_drained(partition):
+    def follow():
+        env = partition.env | {"FIRSTFAULT_CONFIG": str(partition.folder / "firstfault.toml")}
+        env["PATH"] = f"{Path(sys.executable).parent}:{os.defpath}"
+        subprocess.run([Path(__file__).parents[2] / "deploy/slurm/follow_drains.py"], env=env, check=True)  # fmt: skip
+
+    partition.submit()
+    partition.trains([0, 1])
+    partition.slurm("scontrol", "update", "nodename=h1", "state=drain", "reason=new firmware")
+    partition.until("h1 is evicted", lambda: follow() or partition.aside() == {"h1": "evicted"})
+    partition.until("the spare trains", lambda: partition.holder(1) == "h2")
+    partition.slurm("scontrol", "update", "nodename=h1", "state=resume")
+    follow()
+    assert not partition.aside() and not partition.named()

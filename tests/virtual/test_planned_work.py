@@ -98,6 +98,14 @@ def test_with_no_standby_the_plan_comes_with_the_request():
     assert 2 in outcome.step_batches and not outcome.final.aside
 
 
+@pytest.mark.parametrize("delay_s", [0.3, 1.0, 1.1, 2.0])
+def test_a_move_that_leaves_two_replicas_outlasts_the_loss_of_one(delay_s):
+    work = fault("maintenance", "h0", id="work")
+    loss = fault("host_crash", "h1", on="injected", of="work", delay_s=delay_s)
+    outcome, _ = played(work, loss, job={"pp": 1, "dp": 3}, duration_s=25)
+    assert [plan.scope for plan in outcome.plans] == ["partial"] * 2
+
+
 def test_an_eviction_that_cannot_wait_takes_no_turn(monkeypatch):
     asked = SimpleNamespace(**vars(records) | {"Evict": partial(records.Evict, now=True)})
     monkeypatch.setattr("firstfault.sim.physical.operator.records", asked)

@@ -7,4 +7,4 @@ fill alike, and one with a full disk casts no vote.
 
 **Fix.** It asks for 160 GiB. No shipped file has a liveness probe or a start-up limit that a long replay could run into.
 
-**Test.** `test_a_kubernetes_volume_holds_full_lanes_and_a_year_of_the_ledger` in `tests/agent/test_leaks.py`, which failed before.
+**Test.** `tests/kube/test_chart.py` checks the same of the chart.

@@ -1,0 +1,272 @@
+"""What the controller makes of each picture."""
+
+from dataclasses import replace as changed
+from datetime import UTC, datetime, timedelta
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from firstfault.integrations.kubernetes import objects, policy
+from firstfault.integrations.kubernetes.objects import CORDONED_BY, INTERRUPTED
+from firstfault.integrations.kubernetes.policy import GONE, Ask, Delete, Patch, Picture
+from firstfault.integrations.kubernetes.settings import Settings
+from firstfault.report.models import Against, HostRow, Status
+
+NOW = datetime(2027, 1, 1, tzinfo=UTC)
+CORDONED = "Kubernetes: its node is cordoned"
+SETTINGS = Settings(
+    namespace="n", release="r", job_name="r-1", job={}, command=("train",), listed=4, places=6,
+    controller="", controller_port=1, readiness_port=2, slices=1,
+    conditions={"GpuXidError": "True"}, dns_cache_s=0, rotate="",
+)  # fmt: skip
+TOLERATIONS = [
+    {"key": "gpu", "operator": "Exists"},
+    {"key": "team", "value": "a"},
+    {"key": "soon", "operator": "Exists", "tolerationSeconds": 60},
+]
+
+
+class World:
+    """Three replicas of two hosts train on h0 to h5."""
+
+    def __init__(self, spares=("s0", "s1"), **status):
+        self.nodes, self.pods, self.rows, self.hosted = {}, {}, {}, {}
+        for place, host in enumerate([*(f"h{number}" for number in range(6)), *spares]):
+            self.node(host)
+            self.pod(host)
+            where = ("holding", place, (place // 2,)) if place < 6 else ("spare", None, ())
+            self.rows[host] = HostRow(host, *where, doing="", strikes=0, reason="")
+        self.make_job()
+        empty = {each.name: () for each in msgspec.structs.fields(Status) if each.required}
+        usual = {"job": self.job.title, "condition": "training", "elastic": True}
+        self.status = Status(**empty | usual | {"ready_spares": spares} | status)
+
+    def make_job(self, annotations=None, **spec):
+        metadata = {"name": "r-1", "uid": "job", "annotations": annotations or {}}
+        spec["template"] = {"spec": {"tolerations": TOLERATIONS}}
+        self.job = msgspec.convert({"metadata": metadata, "spec": spec}, objects.Job)
+
+    def node(self, name, by=None, xid="False", **spec):
+        metadata = {"name": name, "annotations": {CORDONED_BY: by} if by else {}}
+        status = {"conditions": [{"type": "GpuXidError", "status": xid}]}
+        body = {"metadata": metadata, "spec": spec, "status": status}
+        self.nodes[name] = msgspec.convert(body, objects.Node)
+
+    def pod(self, node, left_s=None, uid="1", ready="True", job="job"):
+        metadata = {"name": node, "uid": uid, "labels": {"batch.kubernetes.io/controller-uid": job}}
+        if left_s is not None:
+            end = NOW + timedelta(seconds=left_s)
+            metadata |= {"deletionTimestamp": end, "deletionGracePeriodSeconds": 600}
+        status = {"phase": "Running", "conditions": [{"type": "Ready", "status": ready}]}
+        body = {"metadata": metadata, "spec": {"nodeName": node}, "status": status}
+        self.pods[node] = msgspec.convert(body, objects.Pod)
+
+    def set_aside(self, host, standing, *evictions):
+        against = tuple(Against("eviction", text, 0) for text in evictions)
+        self.rows[host] = replace(self.rows[host], standing=standing, against=against)
+        self.status = replace(self.status, aside=(*self.status.aside, self.rows[host]))
+
+    @property
+    def picture(self):
+        return Picture(
+            SETTINGS,
+            "us",
+            self.nodes,
+            self.pods,
+            self.job,
+            self.status,
+            self.rows,
+            self.hosted,
+            NOW,
+        )
+
+    def changes(self):
+        return list(map(brief, policy.changes(self.picture)))
+
+
+def brief(change):
+    match change:
+        case Ask(verb, fields):
+            return " ".join([verb, *fields.get("hosts", ()), *["now"] * fields.get("now", False)])
+        case Patch(of, spec, annotations):
+            return of.metadata.name, spec or annotations
+        case Delete(pod):
+            return f"delete {pod.metadata.name}"
+    return "wait"
+
+
+def taint(key, effect="NoSchedule", value=""):
+    return {"taints": [{"key": key, "effect": effect, "value": value}]}
+
+
+@pytest.mark.parametrize(
+    ("node", "closes"),
+    [
+        ({}, False),
+        ({"unschedulable": True}, True),
+        (taint("repair"), True),
+        (taint("repair", "PreferNoSchedule"), False),
+        (taint("gpu", value="h200"), False),
+        (taint("team", value="a"), False),
+        (taint("team", value="b"), True),
+        (taint("soon", "NoExecute"), True),
+        (taint("node.kubernetes.io/unreachable"), False),
+        (taint("node.kubernetes.io/out-of-service", "NoExecute"), True),
+    ],
+)
+def test_what_closes_a_node(node, closes):
+    (world := World()).node("h0", **node)
+    assert world.changes() == ["evict h0"] * closes
+
+
+def test_a_condition_is_cordoned_for_as_long_as_it_lasts_but_only_where_the_job_is():
+    world = World()
+    world.node("h0", xid="True")
+    world.node("elsewhere", xid="True")
+    assert world.changes() == ["evict h0", ("h0", {"unschedulable": True})]
+    world.set_aside("h0", "evicted", "Kubernetes: its node has the condition GpuXidError=True")
+    world.node("h0", by="us", xid="True", unschedulable=True)
+    assert world.changes() == []
+    world.node("h0", by="us", unschedulable=True)
+    assert world.changes() == ["release h0", ("h0", {"unschedulable": None})]
+
+
+def test_cordons_move_only_as_many_hosts_as_open_spares_allow():
+    world = World()
+    for host in ("h0", "h1", "h2"):
+        world.node(host, unschedulable=True)
+    assert world.changes() == ["evict h0 h1", "wait"]
+    for host in ("h0", "h1"):
+        world.set_aside(host, "evicted", CORDONED)
+    assert world.changes() == ["wait"]
+
+
+def test_a_closed_spare_is_evicted_before_its_pod_is_deleted():
+    world = World(spares=("s0",))
+    world.node("h0", unschedulable=True)
+    world.node("s0", unschedulable=True)
+    assert world.changes() == ["evict s0", "wait"] and not world.picture.is_free("s0")
+    world.set_aside("s0", "evicted", CORDONED)
+    assert world.changes() == ["wait", "delete s0"]
+
+
+@pytest.mark.parametrize(("left_s", "change"), [(301, "wait"), (300, "evict h0")])
+def test_a_deleted_pod_waits_half_its_grace_for_spares(left_s, change):
+    (world := World(spares=())).pod("h0", left_s)
+    assert world.changes() == [change]
+
+
+def test_a_pod_that_is_deleted_with_no_grace_is_gone():
+    (world := World()).pod("h0", left_s=0)
+    metadata = replace(world.pods["h0"].metadata, deletion_grace_period_seconds=0)
+    world.pods = policy.by_node(world.pods | {"h0": replace(world.pods["h0"], metadata=metadata)})
+    assert world.changes() == ["evict h0 now"]
+
+
+def test_a_pod_that_was_replaced_between_two_looks_has_lost_its_ranks():
+    world = World()
+    world.hosted = world.picture.hosting
+    world.pod("h0", uid="2", ready="False")
+    del world.pods["h2"]
+    assert world.changes() == ["evict h0 h2 now"]
+    for host in ("h0", "h2"):
+        world.set_aside(host, "evicted", GONE)
+    world.status = replace(world.status, parked=(0, 1))
+    assert world.changes() == []
+    world.pod("h0", uid="2")
+    assert world.changes() == ["release h0"]
+
+
+@pytest.mark.parametrize("kind", [{"elastic": False}, {"observe_only": True}])
+def test_a_job_that_allows_no_restart_is_never_restarted(kind):
+    world = World(**kind)
+    world.node("h0", unschedulable=True)
+    world.pod("h1", left_s=1)
+    del world.pods["h2"]
+    assert world.changes() == []
+    world.status = replace(world.status, condition="ended", ended="terminated")
+    assert world.picture.exit_status == 1 and "start" not in world.changes()
+
+
+def test_a_script_that_resumes_is_restarted_for_a_deleted_pod_and_not_for_a_cordon():
+    world = World(elastic=False)
+    world.node("h0", unschedulable=True)
+    world.pod("h2", left_s=599)
+    settings = replace(SETTINGS, job={"policy": {"max_full_restarts": 3}})
+    found = policy.changes(changed(world.picture, settings=settings))
+    assert list(map(brief, found)) == ["evict h2", "wait"]
+
+
+def test_an_operators_eviction_is_not_ours_to_lift():
+    (world := World()).set_aside("s0", "evicted", "a new fan", CORDONED)
+    assert policy.changes(world.picture) == [
+        Ask("release", {"hosts": ("s0",), "eviction": CORDONED})
+    ]
+
+
+@pytest.mark.parametrize("by", [None, "another release", "us"])
+def test_a_release_undoes_only_our_own_cordon(by):
+    world = World()
+    del world.pods["s0"]
+    world.set_aside("s0", "quarantined")
+    assert world.changes() == [("s0", {"unschedulable": True})]
+    world.node("s0", by, unschedulable=True)
+    assert world.changes() == []
+    del world.rows["s0"]
+    assert world.changes() == [("s0", {"unschedulable": None})] * (by == "us")
+
+
+@pytest.mark.parametrize("standing", ["suspect", "absent", "held", "evicted"])
+def test_no_other_standing_cordons(standing):
+    (world := World()).set_aside("s0", standing)
+    assert world.changes() == []
+
+
+def test_the_pods_are_the_pool():
+    world = World()
+    del world.pods["s0"]
+    world.pod("new")
+    world.pod("unready", ready="False")
+    world.pod("earlier", job="an earlier run")
+    assert world.changes() == ["remove-spares s0", "spares new"]
+
+
+def test_the_job_starts_on_sound_hosts_once_there_are_enough():
+    world = World(condition="ended", job="an earlier run")
+    world.set_aside("h0", "suspect")
+    world.pod("h1", ready="False")
+    (start,) = policy.changes(world.picture)
+    assert start.fields["job"]["hosts"] == ["h2", "h3", "h4", "h5"]
+    assert start.fields["job"]["spares"] == ["s0", "s1"]  # which its standby takes
+    world.pod("h2", ready="False")
+    assert world.changes() == ["wait"] and world.picture.exit_status is None
+
+
+@pytest.mark.parametrize(
+    ("ended", "status", "changes"),
+    [
+        ("finished", 0, []),
+        ("stopped", 0, []),
+        ("failed", 1, [("r-1", {"backoffLimit": 0})]),
+        ("terminated", None, ["start"]),
+    ],
+)
+def test_the_pods_end_as_the_job_did(ended, status, changes):
+    world = World(condition="ended", ended=ended)
+    assert (world.picture.exit_status, world.changes()) == (status, changes)
+
+
+def test_a_job_that_loses_most_pods_saves_and_starts_again():
+    world = World()
+    for host in ("h0", "h1", "h2", "h3"):
+        world.pod(host, left_s=1)
+    assert world.changes() == [("r-1", {INTERRUPTED: "true"})]
+    world.make_job({INTERRUPTED: "true"})
+    assert world.changes() == ["stop"] and not world.picture.is_free("h0")
+    for host in ("h0", "h1", "h2", "h3"):
+        world.pod(host)
+    world.status = replace(world.status, condition="ended", ended="stopped")
+    assert world.changes() == ["start"]
+    world.status = replace(world.status, condition="starting", ended="")
+    assert world.changes() == [("r-1", {INTERRUPTED: None})]
