@@ -49,7 +49,7 @@ REPORT_WAIT_S = 2.0  # for the agents' last evidence to be acknowledged
 _LOST_FOLDER = "the run's folder was removed"
 
 # A run that ends when its job is held leaves nothing to resume, so this clause is left out.
-_ADVICE_TO_RESUME = re.compile(r"[;.] [^;.]*`firstfault resume`[^;.]*")
+_ADVICE_TO_RESUME = re.compile(r"[;.] [^;.]*`firstfault resume`(?:[^;.]|\.(?=\S))*")
 
 
 class Console(Protocol):
