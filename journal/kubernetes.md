@@ -55,6 +55,7 @@ A new image needs a new Job, since a Job's template is fixed. Changing idle pods
 - That the test on a bare API server could use loopback. An EndpointSlice refuses those addresses, so it has a network of its own.
 - That pip takes an empty list of extras. It does not, which running the Dockerfile's line by hand showed.
 - That several kubelets need several copies of an image with PyTorch. containerd's base spec can lend every container the machine's Python, so the image has 2 MB.
+- That the kubelet's word of an OOM kill would reach the verdict. The peers' lost connections name the node after 4 s, and a container took 7 s to come back on busy cores. The cause is then only an event.
 - That a pod which is deleted by force just vanishes. It shows for a moment as leaving, with no grace, and the controller then began a planned move for it.
 
 ## Measured

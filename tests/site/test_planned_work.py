@@ -20,6 +20,8 @@ from tests.pytorch.test_planned_work import SCRIPT
 from tests.run.conftest import script
 from tests.site.cluster import FIRSTFAULT, PATIENCE_S
 
+pytestmark = pytest.mark.job
+
 
 class Operated:
     def __init__(self, build, loses_power=True):
