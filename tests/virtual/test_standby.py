@@ -162,6 +162,10 @@ def test_a_fixed_batch_of_overlaps_keeps_every_promise(seed):
     assert trial("standby", seed).violations == []
 
 
+def test_a_bad_batch_is_as_bad_in_a_joiner_that_started_after_it_was_drawn():
+    assert trial("standby", 4007).violations == []
+
+
 @pytest.mark.parametrize("host", ["h2", "spare0"], ids=["seated", "the shadow"])
 @pytest.mark.parametrize("job", [{}, {"microbatches": 1}], ids=str)
 def test_a_shadow_shows_a_quiet_error_long_before_a_patrol_would(host, job):

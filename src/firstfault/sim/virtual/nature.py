@@ -47,7 +47,7 @@ class Nature:
             host.kernel.soon(host.kernel.tick)
         next_step = world.observer.next_step()
         for act in world.physics.apply(change):
-            if isinstance(fault, faults.CommonCause):
+            if isinstance(fault, faults.CommonCause | faults.BadBatch):
                 world.pending.job_wide.setdefault(fault.id, (act, change.epoch, next_step))
             if act.after_s:
                 world.last_act_s = max(world.last_act_s, world.scheduler.now_s + act.after_s)

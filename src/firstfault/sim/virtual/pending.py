@@ -23,7 +23,7 @@ class PendingFaults:
         for name, (act, epoch, step) in self.job_wide.items():
             if lineage <= epoch:
                 steps[name] = step
-                if act.what == "raise":
+                if act.what in ("raise", "bad_batch"):
                     yield act, step
         for act in self._physics.standing(host, gpu):
             yield act, steps.get(act.fault.id, 0)
