@@ -73,6 +73,8 @@ The keys are matched by name, and DCP reshards. Three things cannot be told from
 - **The place in the script.** At a phase's last step, nothing shows whether `scheduler.step()` after the loop had run.
 - **Stages that name their layers alike.** `dcp.save` takes one rank's tensor for a key and drops the rest, with no error. An export compares digests over the replica first, and keeps what differs under `shard_N`.
 
+An export first never replaced a folder, which needed no fence. An outside test showed the price: after a rollback, `step-13` kept the weights that had been given up, in silence. It now takes turns as `job.write` does.
+
 ## Not built
 
 The simulated rank still has its own store, with the same fence and file format but no lineages or slices. A save before a full restart is whole, since its twins are lost or are waiting in a sum.

@@ -1,5 +1,8 @@
 """Starting from a folder of `torch.distributed.checkpoint`, and exporting one."""
 
+from functools import partial
+from itertools import count
+
 import pytest
 
 torch = pytest.importorskip("torch")
@@ -9,10 +12,14 @@ from torch import nn  # noqa: E402
 from torch.distributed.checkpoint import state_dict as library  # noqa: E402
 
 from firstfault.job.spec import Job  # noqa: E402
+from firstfault.rank.folder import Turn  # noqa: E402
 from firstfault.torch import StartFrom  # noqa: E402
 from firstfault.torch.checkpoints.by_name import OtherModel  # noqa: E402
-from firstfault.torch.checkpoints.foreign import Foreign  # noqa: E402
+from firstfault.torch.checkpoints.foreign import Foreign, place  # noqa: E402
+from firstfault.torch.loop.files import Exports  # noqa: E402
 from firstfault.torch.state.tracked import State  # noqa: E402
+from tests.pytorch.test_files import suspended  # noqa: E402
+from tests.rank.test_folder import Lineage  # noqa: E402
 
 pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is")
 
@@ -91,3 +98,24 @@ def test_a_folder_that_is_no_checkpoint_is_refused(tmp_path):
     (tmp_path / ".metadata").write_text("half")
     with pytest.raises(ValueError, match="cannot be read"):
         foreign(tmp_path)
+
+
+def test_a_later_lineages_export_stands_wherever_the_earlier_one_was_suspended(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr("os.fsync", lambda _: None)
+
+    def export(root, epoch):
+        turns, turn = Lineage(root, 1).ranks[0], Turn(0, epoch, 13, 1)
+        turns.job_name, draft = "job", root / f".export.{turn}.0"
+        (draft / "new").mkdir(parents=True)
+        (draft / "new/.metadata").write_text(str(epoch))
+        place(draft, root / "export", turn, Exports(turns))
+
+    for line in count(1):
+        export(root := tmp_path / str(line), 0)
+        both = partial(export, root, 1), line, partial(export, root, 2)
+        if not suspended(*both, ("checkpoints/foreign.py",)):
+            break
+        assert (root / "export/.metadata").read_text() == "2" and not [*root.glob(".*")]
+    assert line > 8 and (root / "export/.metadata").read_text() == "1"

@@ -3,11 +3,13 @@
 A misfit is a ValueError, or whatever the script's objects raise.
 """
 
+import errno
 import os
 import re
 import secrets
 import shutil
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -15,16 +17,20 @@ import torch
 import torch.distributed as dist
 
 from firstfault.job.spec import Job
+from firstfault.rank.disk import Disk
+from firstfault.rank.folder import Turn
 from firstfault.torch import skeleton
 from firstfault.torch.checkpoints import names
 from firstfault.torch.checkpoints.by_name import Load, Named
 from firstfault.torch.loop.course import Course
+from firstfault.torch.loop.files import Exports, beside
 from firstfault.torch.refusal import RefusalError
 from firstfault.torch.state import digests
 from firstfault.torch.state.tracked import State
 
 METADATA = ".metadata"
 _STEP_KEYS = names.STEP, "global_step", "train_state.step"  # the last is torchtitan's
+_PART = "-part"  # ends the name of a draft, until it is whole
 _SHAPE = "shape"  # of the replica that has exported it, if its ranks held different things
 
 
@@ -85,40 +91,59 @@ class Foreign:
         return None
 
 
-def export(folder: Path, state: State, course: Course, job: Job, leads: bool) -> bool:
-    """In every rank of a replica, whose first decides. The folder appears whole, and only once."""
+def export(
+    folder: Path, state: State, course: Course, job: Job, exports: Exports, leads: bool
+) -> bool:
+    """In every rank of a replica, whose first decides. The folder appears whole."""
     import torch.distributed.checkpoint as dcp
 
     shard = dist.group.WORLD.rank()
-    first = [_plan(folder, course.step) if leads and not shard else ("", "")]
+    turn = exports.next_turn(folder, course.step, 2 * course.loop + bool(course.ending))
+    name = f".{folder.name}.{turn}.{secrets.token_hex(4)}"
+    first = [(name, _may_replace(folder)) if leads and not shard else ("", True)]
     dist.broadcast_object_list(first, group_src=0)
-    draft, refusal = first[0]
-    if refusal:
-        raise RefusalError(refusal)
-    if not draft:
+    name, may_replace = first[0]
+    if not may_replace:
+        raise RefusalError(f"{folder} is there, and is no export; give the export its own folder")
+    if not name:
         return False
-    unused = course.unused()
+    part, unused = folder.with_name(f"{name}{_PART}"), course.unused()
     counts = {names.STEP: int(course.step), names.BATCHES: unused.number(len(unused.skipped))}
-    dcp.save(counts | _kept_apart(names.named(state), job, shard), checkpoint_id=draft)
-    if not shard:
-        try:
-            os.rename(draft, folder)
-        except OSError:
-            shutil.rmtree(draft, ignore_errors=True)
-            if not (folder / METADATA).exists():  # or a twin has led meanwhile
-                raise
-    dist.barrier()
+    dcp.save(counts | _kept_apart(names.named(state), job, shard), checkpoint_id=part / "new")
+    placed = [not shard and place(part.rename(folder.with_name(name)), folder, turn, exports)]
+    dist.broadcast_object_list(placed, group_src=0)
+    return placed[0]
+
+
+def place(draft: Path, folder: Path, turn: Turn, exports: Exports) -> bool:
+    """As in `Exports`, both renames need the draft, which a later turn first takes away."""
+    try:
+        if not exports.take_turn(folder, turn):
+            return False
+        for other, its in beside(folder):
+            # A lead that only sits out may still be writing its part.
+            is_over = its[:2] < turn[:2] or not other.name.endswith(_PART)
+            if its < turn and is_over and other.is_dir():
+                Disk(other.parent).remove(other.name)
+        with suppress(FileNotFoundError):
+            folder.rename(draft / "old")
+        (draft / "new").rename(folder)
+        Disk(folder.parent).sync(f"{folder.name}/{METADATA}")
+    except OSError as error:
+        if error.errno not in (errno.ENOENT, errno.ENOTEMPTY):  # another has had its turn meanwhile
+            raise
+        return False
+    finally:
+        shutil.rmtree(draft, ignore_errors=True)
     return True
 
 
-def _plan(folder: Path, step: int) -> tuple[str, str]:
-    """Where to write it first, if it is due, or else why it is refused."""
-    if not (folder.exists() and (folder.is_file() or any(folder.iterdir()))):
-        return str(folder.with_name(f".{folder.name}.{secrets.token_hex(4)}")), ""
-    saved = _opened(folder) if (folder / METADATA).exists() else None
-    if saved and names.STEP in saved.keys and _value(saved, names.STEP) == step:
-        return "", ""  # a restarted job has come to that line again
-    return "", f"{folder} holds something else than step {step}; give each export its own folder"
+def _may_replace(folder: Path) -> bool:
+    try:
+        held = os.listdir(folder)
+    except OSError as error:
+        return isinstance(error, FileNotFoundError)
+    return all(each == METADATA or each.endswith(".distcp") for each in held)
 
 
 def _kept_apart(tree: dict[str, Any], job: Job, shard: int) -> dict[str, Any]:
