@@ -359,8 +359,13 @@ def test_a_main_thread_that_hangs_beside_one_that_communicates_is_reported_withi
 
 @pytest.mark.parametrize(
     "statement",
-    ["while time.monotonic() < {}: pass", "time.sleep({})"],
-    ids=["spins", "sleeps"],
+    [
+        "while time.monotonic() < {}: pass",
+        "time.sleep({})",
+        "(other := threading.Thread(target=time.sleep, args=[{}])).start(); other.join()",
+        "import subprocess; subprocess.run(['sleep', '{}'])",
+    ],
+    ids=["spins", "sleeps", "waits for a thread", "waits for a child"],
 )
 def test_work_that_will_end_reads_just_like_a_hang(tmp_path, statement):
     """So neither is named within an allowance, or as a first stage with no twin."""
@@ -368,8 +373,20 @@ def test_work_that_will_end_reads_just_like_a_hang(tmp_path, statement):
     for name, end in (("work", f"{time.monotonic() + 600:.0f}"), ("hang", "4e9")):
         (tmp_path / name).mkdir()
         with blocked_in(statement.format(end), tmp_path / name) as rank:
-            waits.append(until(lambda: (wait := WaitReader(rank.pid).read()).stack and wait))
+            waits.append(until(lambda: settled_reading(rank.pid, statement)))
     assert waits[0] == waits[1]
+
+
+def settled_reading(pid, statement):
+    """None until the process has come to the wait that the statement ends in."""
+    wait = WaitReader(pid).read()
+    frames = " ".join(wait.stack)
+    if "subprocess" in statement:  # the child stands for a parent that only waits for it
+        children = psutil.Process(pid).children()
+        is_there = children and children[0].status() == psutil.STATUS_SLEEPING
+        return (wait.on, wait.name, wait.manner) if is_there and not frames else None
+    is_there = "join" in frames if "join" in statement else bool(frames)
+    return wait if is_there else None
 
 
 def test_a_poll_for_a_file_reads_just_like_a_poll_of_a_hung_device(tmp_path):

@@ -166,12 +166,14 @@ def test_an_undeclared_allowance_delays_only_the_plan_for_a_rank_that_does_not_r
     assert found == [(("h2",), "starting", True)] * named
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-def test_a_rank_that_spins_within_an_undeclared_allowance_is_named():
+@pytest.mark.parametrize(("still_s", "answer"), [(60, None), (660, ("attributed", "h2"))])
+def test_a_rank_that_spins_may_be_at_work_until_its_allowance_has_run_out(still_s, answer):
     scene = Scene(timeout_s=600)
     scene.report(0, step=9, still_s=0.0)
-    edit_positions(scene, scene.report(2, still_s=60), {"allowed_s": 600.0, "blocked_on": "device"})
-    assert scene.answer() == ("attributed", "h2")
+    edit_positions(
+        scene, scene.report(2, still_s=still_s), {"allowed_s": 600.0, "blocked_on": "device"}
+    )
+    assert scene.answer() == answer
 
 
 @pytest.mark.parametrize(("name", "answer"), [(NOT_YET_READ, None), ("", ("attributed", "h2"))])

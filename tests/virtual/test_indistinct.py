@@ -13,8 +13,6 @@ from firstfault.sim.virtual.run import run
 from tests.virtual.scenes import fault, outcome_of, scene
 from tests.virtual.test_innocents import REAL, answers, blind, hang_among_dead_agents
 
-known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-
 
 @pytest.fixture
 def probes_pass(monkeypatch):
@@ -129,6 +127,17 @@ def test_a_hang_among_blind_hosts_gets_a_verdict_in_time_that_names_nobody():
     assert verdict.outcome == "unattributed" and verdict.after_s <= 50 + 1  # it ends its pass
 
 
+def test_a_hang_in_a_declared_pause_that_all_share_is_named_50_s_after_that_ends():
+    scenario = scene(
+        {"kind": "gpu_hang", "target": ["h3"], "after_step": 3, "delay_s": 1.0},
+        timing={"step_s": 5.0, "collective_timeout_s": 600.0, "resync_s": 10.0},
+        pause=[{"kind": "evaluation", "every_steps": 3, "for_s": 90.0, "declared": True}],
+        duration_s=155,
+    )
+    (verdict,) = outcome_of(scenario).verdicts
+    assert verdict.hosts == ["h3"] and verdict.at_s <= 10 + 90 + 51
+
+
 def hang_in_a_long_pass():
     return scene(
         fault("gpu_hang", "h1", at_s=700.0),
@@ -180,20 +189,16 @@ def blind_hang_in_long_steps(duration_s):
     )
 
 
-@known_issue
-def test_a_blind_host_that_hangs_in_long_steps_is_named_in_time():
-    assert ("attributed", "h1") in answers(blind_hang_in_long_steps(duration_s=226 + 60))
-
-
-@pytest.mark.parametrize("step_s", [18.0, pytest.param(24.0, marks=known_issue)])
-def test_so_is_one_in_steps_that_are_not_so_long(step_s):
+@pytest.mark.parametrize(("step_s", "within_s"), [(18.0, 60), (24.0, 77), (45.0, 140)])
+def test_a_blind_host_that_hangs_is_named_within_a_minute_or_three_steps(step_s, within_s):
+    """Until then a slow host leaves the same evidence, as test_same_evidence.py shows."""
     hang_s = 5 * step_s + 1
     scenario = scene(
         blind("h1", 4 * step_s, 250),
         fault("gpu_hang", "h1", at_s=hang_s),
         job={"pp": 1, "elastic": False},
         timing=REAL | {"step_s": step_s, "pass_s": step_s / 3},
-        duration_s=hang_s + 60,
+        duration_s=hang_s + within_s,
     )
     assert ("attributed", "h1") in answers(scenario)
 

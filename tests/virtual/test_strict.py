@@ -11,12 +11,6 @@ pytestmark = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 
 SLOW = {"step_s": 5.0, "collective_timeout_s": 600.0, "resync_s": 10.0}
 HANGS = {
-    "in a pause that all replicas share": scene(
-        {"kind": "gpu_hang", "target": ["h3"], "after_step": 3, "delay_s": 1.0},
-        timing=SLOW,
-        pause=[{"kind": "evaluation", "every_steps": 3, "for_s": 90.0, "declared": True}],
-        duration_s=200,
-    ),
     "as every rank loads": scene(
         fault("common_cause", "all", id="all", mode="raise"),
         fault("gpu_hang", "h3", on="resync", of="all"),
