@@ -50,7 +50,7 @@ That has a cost. A hang there in steps of 19 to 27 s used to be named within the
 
 ## The last three
 
-**A log that just stops.** Six lines in `Leads.completed` make such a host the first lead. We built that, and it changed 46 other answers. Six of those are an independent tester's folders, whose keys accept only `attributed` or `ambiguous` for a dead host whose log stops. We then looked for what tells them apart: the launcher's lines, the steps' stamps, a torn last line, trailing zeros. There is nothing. A whole set of logs less one file's last lines equals a dead host's, line for line, and a power cut tears lines too. A lead would take the name from the commonest case, to cover input that is not the job's logs and a fault with no trace. So the answer stays, and now says what it rests on. Writing the pair showed a second false statement: the verdict cleared the earliest and the loudest host, though either could be the origin. It no longer does.
+**A log that just stops.** Six lines in `Leads.completed` make such a host the first lead. We built that, and it changed 46 other answers. Six of those are an independent tester's folders, whose keys accept only `attributed` or `ambiguous` for a dead host whose log stops. We then looked for what tells them apart: the launcher's lines, the steps' stamps, a torn last line, trailing zeros. There is nothing. A whole set of logs less one file's last lines equals a dead host's, line for line, and a power cut tears lines too. A lead would take the name from the commonest case, to cover input that is not the job's logs and a fault with no trace. So the answer stays, and now says what it rests on. A second reader did not accept that as an ending, since `ambiguous` still says that the origin is that host, and the row is open. Writing the pair showed a second false statement: the verdict cleared the earliest and the loudest host, though either could be the origin. It no longer does.
 
 **A rank that spins for its neighbour.** A wait in a custom kernel looks like a hang.
 
@@ -78,4 +78,4 @@ A replica with a dead process or device skips it. We got three things wrong at f
 
 - **No witness.** In a job of three hosts, one had no port and one was quarantined, so nobody probed the third until spares came, after 92 s. A dead GPU does not stop a host from probing. It is now named after 51 s.
 - **Storage in a start-up.** An allowance is for work, and hid a dead file system for 300 s in one seed and 540 s in another. An agent now looks up the path on which its rank sleeps: 50.5 s in the first. Our first try looked up every path that a loading rank read, once a second, which at 131,072 ranks would add that many requests to the slowest part of a restart. It now does so only for a thread that has stopped waking.
-- **The rest** have a twin run with no such fault that leaves the same evidence for the whole minute: a fault behind another, a hang in a load, a long pass or a shared pause, and a host with no agent in long steps. We tried to think of an exact answer for a GPU that dies just before its peer's port does. Both hosts would be a true list, but it would restart a job that TCP's back-off is about to resume, to save 3 s.
+- **The rest.** We proposed to end them all by their pairs. A second reader accepted three: a declared pause, an allowance, and a host with no agent in long steps. For the others the pair was of another scenario, or both of its ranks had stopped, or agents could have probed. We tried to think of an exact answer for a GPU that dies just before its peer's port does. Both hosts would be a true list, but it would restart a job that TCP's back-off is about to resume, to save 3 s.
