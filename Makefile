@@ -22,11 +22,11 @@ MEGATRON_PACKAGE := $(VENV)/megatron-lm
 
 # Kubernetes' programs come from conda-forge and Debian. Tests that need them skip without them.
 KUBE := $(abspath $(VENV))/kube
-export PATH := $(PATH):$(KUBE)/server/bin
+export PATH := $(PATH):$(KUBE)/server/bin:$(KUBE)/helm/bin
 KUBELETS := PATH="$(KUBE)/node/bin:$(KUBE)/node/usr/bin:$(KUBE)/node/usr/lib/cni:$$PATH" \
 	$(BIN)/python -m tests.kube.cluster 6
 
-.PHONY: demo install-tests test test-untimed test-processes test-bugs test-megatron-lm test-torch test-gpu test-slurm test-kubernetes kube-shell kube-tools lint
+.PHONY: demo install-tests test test-untimed test-processes test-bugs test-megatron-lm test-torch test-gpu test-slurm test-kubernetes kube-shell kube-tools helm lint
 
 demo: $(VENV)/.installed
 	$(BIN)/firstfault demo
@@ -77,6 +77,9 @@ kube-shell: $(VENV)/.installed-test $(KUBE)/server/.installed $(KUBE)/node/.inst
 # With these, `test` and `test-processes` also try the chart, on a real API server.
 kube-tools: $(KUBE)/server/.installed
 
+# With this alone, `test` checks what the chart renders.
+helm: $(KUBE)/helm/.installed
+
 lint: $(VENV)/.installed-test
 	$(BIN)/ruff check .
 	$(BIN)/ruff format --check .
@@ -101,8 +104,12 @@ $(TORCH_VENV)/.installed: pyproject.toml
 	$(TORCH_VENV)/bin/pip install -q -e ".[test,torch]" torch==$(TORCH) $(TORCH_EXTRAS)
 	touch $@
 
-$(KUBE)/server/.installed:
-	micromamba create -qy -p $(@D) -c conda-forge kubernetes-server=1.34 kubernetes-client=1.34 kubernetes-helm=4
+$(KUBE)/helm/.installed:
+	micromamba create -qy -p $(@D) -c conda-forge kubernetes-helm=4
+	touch $@
+
+$(KUBE)/server/.installed: $(KUBE)/helm/.installed
+	micromamba create -qy -p $(@D) -c conda-forge kubernetes-server=1.34 kubernetes-client=1.34
 	touch $@
 
 $(KUBE)/node/.installed:
