@@ -48,8 +48,9 @@ def batches(record: Record) -> Iterator[str]:
         yield f"batches {twice[:8]} were trained twice"
     # A step may be decided and saved by ranks that all die before they print it.
     unseen = max(final, default=-1) + 1 - len(final)
-    skipped = set(range(max(counts, default=0))).difference(counts)
-    if len(skipped) > (unseen + 1) * (total or record.job.get("dp", 0)):
+    most = total or record.job.get("dp", 0)  # in a step. The last one's may be yet to come again
+    skipped = set(range(max(counts, default=0) - most)).difference(counts)
+    if len(skipped) > unseen * most:
         yield f"batches {sorted(skipped)[:8]} were never trained"
 
 

@@ -98,6 +98,7 @@ LIES = {
     "batches: is not that of its batches": lambda d: d.trains([[0], [1]], mean=1.5),
     "batches: [1] were trained twice": lambda d: d.trains([[0], [1]], [[1], [2]]),
     "batches: were never trained": lambda d: d.trains([[0], [1]], [[6], [7]]),
+    "batches: [1] were never": lambda d: d.trains([[0], [2]], [[3], [4]], [[5], [6]]),
     "batches: not the next 2": lambda d: d.trains([[0], [2]], total=2),
     "strength: trained [2]": lambda d: d.trains([[0], [1]], [[2]]),
     "strength: had the shares": lambda d: d.trains([[0], [1]], [[2, 3]], total=2),
