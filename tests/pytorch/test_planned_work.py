@@ -178,7 +178,9 @@ def test_with_one_batch_each_a_resize_changes_the_size_of_a_step(run, tmp_path):
     job.trains(3)
     assert len(job.steps[-1]["batches"]) == 3
     job.do("resize", 1)
-    assert job.finish(1) == ["partial"] * 2
+    job.do("restart", "--full", "--reason", "a lone replica cannot be compared anew")
+    job.do("resize", 2)
+    assert job.finish(2) == ["partial", "partial", "full", "partial"]
 
 
 def test_a_job_that_divides_its_data_by_replica_keeps_its_size(run, tmp_path):

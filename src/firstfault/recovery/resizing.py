@@ -105,7 +105,12 @@ class Resizing:
         return Replan(Planner(state, supply, {}).for_resize(state.wanted_size))
 
     def _can_be_dealt_anew(self) -> bool:
-        """A job with standbys has been refused at its start, unless it can."""
+        """A job with standbys has been refused at its start, unless it can.
+
+        One that has shrunk until it has no twins showed it before that, and cannot again.
+        """
         state, beats = self._state, self._roster.beats
+        if state.job.standby or state.view.size == lcm(state.job.ep, state.job.shard):
+            return True
         told = (beats[host] for host in state.places if host in beats)
-        return bool(state.job.standby) or any(each.keeps_batch or each.by_batch for each in told)
+        return any(each.keeps_batch or each.by_batch for each in told)
