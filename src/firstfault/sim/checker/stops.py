@@ -82,6 +82,9 @@ def _withdrawn_in_vain(run: Run, made: Decision) -> set[int]:
         return set()
     soon = (plan for at, plan in run.plans if 0 <= at.at_s - made.at_s < 2 * ORDER_S)
     out = set(made.record.replicas).difference(*(plan.replicas for plan in soon))
+    earlier = (each.record for each in reversed(run.decisions) if each.at_s <= made.at_s)
+    if asked := next((each for each in earlier if isinstance(each, records.Resize)), None):
+        out.intersection_update(range(asked.size + run.job.standby))  # the rest are to retire
     hits = (hit for hit in run.faults.values() if hit.at_s <= made.at_s)
     hosts = {h for hit in hits if isinstance(hit.fault, faults.Maintenance) for h in hit.targets}
     hosts.update(miscalculating(run, made.at_s), *laggards(run, made.at_s).values())

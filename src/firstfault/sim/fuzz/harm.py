@@ -117,7 +117,8 @@ def _extra_work_s(run: Run, by_s: float) -> float:
     extra = {(each.lineage, each.step) for each in run.history.of(Extra)}
     timing, sizes, total_s = run.scenario.timing, [run.job.dp], 0.0
     for step in (each for each in run.steps if each.at_s <= by_s):
-        sizes.append(len(step.members))
+        view = next((made.before for made in run.decisions if made.at_s > step.at_s), run.view)
+        sizes.append(min(len(step.members), run.job.dp - len(view.leaving)))  # which take no share
         is_dealt = (step.lineage, step.step) in extra
         total_s += timing.step_s * (run.job.dp / min(sizes[-2:]) - 1 + is_dealt)
     return total_s * (HEALTHY_SLOWDOWN if timing.uneven else 1)
