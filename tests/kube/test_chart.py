@@ -44,7 +44,8 @@ def test_a_coordinator_has_every_token_and_room_for_full_lanes_and_a_year_of_the
     spec, kept = render()["StatefulSet/train-coordinator"]["spec"], RetentionTable()
     assert all(f'"tokens/{role}.token"' in json.dumps(spec) for role in TOKEN_ROLES)
     size = spec["volumeClaimTemplates"][0]["spec"]["resources"]["requests"]["storage"]
-    assert int(size.removesuffix("Gi")) >= (kept.urgent_gib + kept.bulk_gib) * (1 + HEADROOM) + 5
+    lanes_gib = (kept.urgent_gib + kept.bulk_gib) * (1 + HEADROOM)
+    assert int(size.removesuffix("Gi")) >= lanes_gib + kept.ledger_gib + 5
 
 
 def test_a_webhook_is_only_in_a_secret_and_any_command_stays_as_it_is():

@@ -83,11 +83,7 @@ class Operated:
         return {int(step) for step in re.findall(r"full restart from [a-z ]*(\d+)", told)}
 
 
-# If the kill falls into the regroup that takes the leaver out, the verdict is ambiguous.
-KERNEL_ANSWERS = pytest.param(False, marks=pytest.mark.xfail(strict=False, reason="a known issue"))
-
-
-@pytest.mark.parametrize("loses_power", [True, KERNEL_ANSWERS])
+@pytest.mark.parametrize("loses_power", [True, False])
 def test_an_eviction_and_a_backup_outlast_a_host_and_a_coordinator(build, tmp_path, loses_power):
     job = Operated(build, loses_power)
     with job.doing("evict", "h0", once="leave"):
