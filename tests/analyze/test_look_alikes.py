@@ -61,6 +61,11 @@ def test_a_log_that_just_stops_may_have_been_cut(tmp_path, stepping):
     assert "cut" in verdict.leads[0].why
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_log_that_just_stops_is_no_complete_list_of_candidates(tmp_path):
+    assert judged(tmp_path, logs({1: []}))[0] == "unattributed"
+
+
 def test_a_log_that_lost_just_its_last_lines_gets_a_verdict_that_says_what_it_rests_on(tmp_path):
     """A GPU hangs inside a collective, so that every host times out. One log then loses its end."""
     whole = logs({})

@@ -187,6 +187,16 @@ def test_a_list_that_a_joiner_lacks_for_good_is_no_leftover(job):
     assert (done.status, done.notes) == (1, []) and "takes their state" not in done.output
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_nor_is_a_flip_beside_a_leftover_that_no_update_reads(job):
+    """It comes in the joiner's first update, and `shown` only goes to the log."""
+    logs = "print(int(job.step) - shown); shown = int(job.step)"
+    has_joined = "job.step > 5 and not counts.whole and len(job._point.course.dealt) > 1"
+    text = LEFTOVER.replace("decay = 1 - 1 / (job.step + 10)", logs)
+    text = "shown = 0" + text.replace("counts.whole == int(sys.argv[1])", has_joined)
+    assert all(note["weight"] < 100 for note in job(text, 1, 6).notes)
+
+
 def test_a_flip_in_the_loops_last_update_is_not_copied_either(job):
     done = job(LEFTOVER.replace("1 - 1 / (job.step + 10)", "1.0"), 1, 1)
     assert done.status == 1 and "takes their state" not in done.output
