@@ -15,6 +15,7 @@ RESUMED_S = 10.0  # for the product to see that a root moves again, outages incl
 NEWS_S = 1.0  # for a step to reach a coordinator: two heartbeats
 UNSEEN_S = 3.0  # a host is judged from outside 4 s after its last heartbeat, which may be 1 s old
 STILL_S = 3.0  # Some fifteen steps. Their times are only known to about a second.
+_UPSETS = "Ruling", "SitOut", "Withdraw", "Leave", "Regroup", "SetAside"
 
 
 def closings(record: Record) -> Iterator[str]:
@@ -175,7 +176,7 @@ def unharmed(record: Record) -> Iterator[str]:
     if not record.of("goal")[0].get("is_healthy"):
         return
     for entry in record.entries:
-        if entry.plan or entry.record["type"] in ("Ruling", "SitOut", "Regroup", "SetAside"):
+        if entry.plan or entry.record["type"] in _UPSETS:
             yield f"slot {entry.slot} has a {entry.record['type']}, in a healthy job"
     steps_s = [note["at_s"] for note in record.of("step", "stopping")]
     for last_s, next_s in itertools.pairwise(steps_s):

@@ -287,6 +287,10 @@ LIES = {
     ),
     "unharmed: has a Ruling": lambda d: d.change("goal", is_healthy=True),
     "unharmed: has a SitOut": lambda d: (d.change("goal", is_healthy=True), d.sit_out(0)),
+    "unharmed: has a Withdraw": lambda d: (
+        d.change("goal", is_healthy=True),
+        d.record(1, "Withdraw", replicas=[0], reason="why"),
+    ),
     "unharmed: stood still for 4.0 s": lambda d: (
         d.change("goal", is_healthy=True),
         d.change("step", at_s=43),

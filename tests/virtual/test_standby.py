@@ -7,6 +7,7 @@ import pytest
 from firstfault.agent.core.stillness import Stillness
 from firstfault.config.loading import ConfigError
 from firstfault.rank import seats, shares
+from firstfault.recovery.sit_out.shadows import Shadows
 from firstfault.sim.checker.run import Run
 from firstfault.sim.fuzz.takeovers import OVERLAPS
 from firstfault.sim.fuzz.trial import trial
@@ -276,6 +277,13 @@ def test_the_checker_sees_a_batch_that_is_not_trained_once(monkeypatch, more):
 def test_and_a_standby_that_never_takes_a_seat(monkeypatch):
     monkeypatch.setattr(batches, "_seated_after", lambda job, *_: seats.first(job))
     assert found(standby=1) == {"batches"}
+
+
+def test_and_a_slow_replica_that_is_dropped_as_a_shadow_though_it_has_a_seat(monkeypatch):
+    monkeypatch.setattr(Shadows, "_unseated", lambda _: {1})
+    monkeypatch.setattr(Shadows, "_shadowing", lambda self, of: list(self._heard.parts_of(of)))
+    with pytest.raises(AssertionError, match=r"replica 1 sat out .* though it had not stopped"):
+        play(fault("straggler", "h1", at_s=13.0), duration_s=40, **SHADOW)
 
 
 def test_and_a_lost_share_that_is_dealt_anew_in_every_step(monkeypatch):

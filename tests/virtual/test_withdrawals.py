@@ -1,10 +1,13 @@
 """A replica that could train on is out of the steps before any plan replaces it."""
 
+from dataclasses import replace
+
 import pytest
 
 from firstfault import records
 from firstfault.sim.checker import violations
 from firstfault.sim.checker.run import Run
+from firstfault.sim.checker.stops import only_the_stopped_are_dropped
 from firstfault.sim.virtual.run import run
 from tests.virtual.scenes import fault, scene
 from tests.virtual.test_innocents import REAL
@@ -69,3 +72,11 @@ def test_a_replica_may_get_another_verdict_while_it_is_withdrawn():
     seen = played(SLOW, no_quorum, fault("gpu_fatal", "h1", at_s=at_s + 1), **TABLES, duration_s=20)
     assert seen.judgements[-1].verdict.claim == "fault" and len(seen.plans) == 1
     assert not violations(seen)
+
+
+def test_the_checker_sees_a_sound_replica_withdrawn():
+    seen = played(SLOW, **TABLES, duration_s=12)
+    at = next(n for n, each in enumerate(seen.decisions) if type(each.record) is records.Withdraw)
+    seen.decisions[at] = replace(seen.decisions[at], record=records.Withdraw((1, 2), "a lie"))
+    (found,) = only_the_stopped_are_dropped(seen)
+    assert found.startswith("replica 2 was withdrawn")

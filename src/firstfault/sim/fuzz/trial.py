@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from firstfault.config.loading import validate
 from firstfault.recovery.evictions import waiting_hosts
+from firstfault.sim import faults
 from firstfault.sim.checker import violations
 from firstfault.sim.checker.deadline import delays_s, late_verdicts
 from firstfault.sim.checker.expectations import expectations_hold
@@ -58,7 +59,8 @@ def score(mode: str, label: str, tables: Tables) -> TrialResult:
     if mode != "brief" and not _training(world):
         found.append("liveness: the job is not training at the end")
     # The one's twin would take minutes more, and the other's would refuse what an operator asked.
-    if mode != "brief" and not (run.view.size or run.view.rollback):
+    is_asked = any(isinstance(each, faults.Resize | faults.Rollback) for each in scenario.faults)
+    if mode != "brief" and not (is_asked and (run.view.size or run.view.rollback)):
         found += [f"harm: {text}" for text in harm_done(run)]
     if run.state.is_resizing:
         found.append(f"liveness: the job is still to get {run.state.wanted_size} replicas")
