@@ -50,6 +50,6 @@ So the protocol already met the targets, and most of what machines showed is the
 
 ## From outside
 
-The audit has two more clusters, whose script's gradient shows which batches a step held. With a global batch, 60 failures and 542 steps gave no violation. With a shadow, 120 failures and 788 steps kept every batch, but a host that froze as the job started was named together with its sound peer. That was a fault in the rules, since mended, and the run was not repeated.
+The audit has two more clusters, whose script's gradient shows which batches a step held. With a global batch, 60 failures and 542 steps gave no violation. With a shadow, 120 failures and 788 steps kept every batch, but a host that froze as the job started was named together with its sound peer. That was a fault in the rules. After its mend, and with a stricter check for skipped batches, 123 failures and 935 steps gave no violation, though that race need not have come again.
 
 One of 160 fuzz seeds named a sound joiner, as it does on the code before these changes. The fault was the simulator's: it spoiled a bad batch only in processes that were running when it was drawn, so a joiner that started just afterwards really did differ from its twins. That is mended in virtual time. A run of real processes still has that gap.

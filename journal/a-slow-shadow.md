@@ -34,6 +34,7 @@ The 2 s is 0.9 s of waiting, a heartbeat, and a regroup of 0.94 s. A shorter wai
 - **That a shadow is late only by the new rule.** On real ranks the rule for stopped ranks came first, and the shadow came straight back. Any late shadow now gets trials.
 - **That a shadow is never later than all its twins.** It is after a pause that each replica takes its own time over, so such a pause now counts four times, as for any rank. And the simulator drew a shadow's uneven passes by replica, where the batch decides them.
 - **That a drop is always free.** Random runs of a slow shadow and a second fault found two that were not, in 65. With two standbys and a seat vacant, it was dropped while it might cover for that. And one that had missed no step was admitted and dropped twice a second, so the group never formed and the job stood. It is now dropped only while every seat is taken, and for a trial only once in a step.
+- **That a walk over the replicas is cheap if it waits for a late rank.** At 131,072 ranks some rank nearly always is, and finding the shadows took 6% of the deciding process. They are now listed every 2 s at most, and again before a drop. That has not been profiled since.
 
 ## A reset link
 

@@ -36,6 +36,7 @@ class Shadows:
         # long have called them healed, which says only that they hold the state.
         self.on_trial: set[int] = set()
         self._dropped_in: dict[int, tuple[int, int]] = {}  # by replica: that view, and the step
+        self._listed, self._listed_at_s = set[int](), -inf  # whom to look at. It walks the job
 
     def on_record(self) -> None:
         state = self._state
@@ -50,16 +51,22 @@ class Shadows:
         """Those that are to sit out, each with a host that shows why."""
         state = self._state
         self.on_trial = {replica for replica in self.on_trial if not self._has_stepped(replica)}
-        if not state.job.standby or state.view.stopping:
+        has_one = len(state.replicas.holders) > state.sized.seats or self.on_trial
+        if not (state.job.standby and has_one) or state.view.stopping:
             return {}
         # Each drop makes the group form again, so a second in one step could hold that for ever.
         step = self._roster.step
         due = (r for r in self.on_trial if self._dropped_in.get(r, (0, -1))[1] != step)
         found = {r: part for r in due if (part := self._slow_in_its_last_try(r, limits))}
         is_anyone_late = self._heard.longest_late_s() >= limits.lull_s
-        unseated = self._unseated() if found or is_anyone_late else set()
+        if is_anyone_late and now_s - self._listed_at_s >= self._roster.timing.settle_s:
+            self._listed, self._listed_at_s = self._unseated(), now_s
+        unseated = set(filter(state.view.trains, self._listed)) if is_anyone_late else set()
         settled = filter(self._has_stepped, unseated)
         found |= {r: part for r in settled if (part := self._awaited(r, unseated, limits, now_s))}
+        if not found:
+            return {}
+        unseated = self._unseated()
         is_whole = len(state.replicas.holders - unseated) >= state.sized.seats
         is_free = is_whole and state.topology.closure(found) <= unseated
         return {replica: part.host for replica, part in found.items()} if is_free else {}
