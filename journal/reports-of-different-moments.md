@@ -26,6 +26,10 @@ Proofs from a root's own stillness do not have this hole: they take off any paus
 
 By the figures above, either alone refuses that bundle. What is left needs all of: a declared section or a start-up, a backlog, and some host's clock that is ahead by more than the backlog.
 
+## The same again, within one report
+
+The next run named a sound host once more. Our fix had left out peers on the waiter's own host, since one report is of one moment. But that moment fell between the first rank's finishing and the other seven's, 58.75 s into their wait, and the first rank's move is what causes the report. The rule should have waited for that rank to settle, but exempted one that is `ready`, as the peer in the first run was too. We had seen that exemption and left it. A ready rank must now have rested for the settle time, and a host's own ranks' pauses count. The simulator's checker missed it, since that host was also the storage fault's target.
+
 ## The test
 
 Our harness for late coordinators delays half the hosts alike, and ten placements of the fault under it did not show the bug. Delaying everything from the one waiter does, in one of four placements (`tests/virtual/test_old_reports.py`).

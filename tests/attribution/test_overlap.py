@@ -4,7 +4,9 @@ import pytest
 from msgspec.structs import replace
 
 from firstfault.attribution import verifier
-from firstfault.evidence.positions import Pause
+from firstfault.attribution.rules import examine
+from firstfault.evidence.positions import Op, Pause
+from firstfault.job.view import View
 from tests.attribution.scene import Scene, dp, recv
 
 
@@ -39,6 +41,29 @@ def test_its_report_must_be_later_than_its_peers_last_move(later_s, answer):
 def test_nor_is_a_port_that_it_can_do_without_named_for_such_a_wait(still_s, rule):
     verdict = stuck(still_s, (Pause(8, 4, 59.0, ago_s=2.0),), port_down_s=900.0).verdict()
     assert (verdict and verdict.findings[0].rule) == rule
+
+
+def on_one_host(still_s, rested_s, pauses):
+    """Ranks 0 and 1 sum on one host, in a replica that sits out. Rank 0 has finished."""
+    scene, op = Scene(timeout_s=600), Op("tp@0:2:1", 567, "all_reduce")
+    scene.job = replace(scene.job, tp=2, pp=1, ranks_per_host=2, hosts=scene.job.hosts[:3])
+    scene.view = View(healing=(0,))
+    (waiter,) = scene.report(1, op, still_s=still_s).snapshot.positions
+    event = scene.report(0, state="ready", done=[op], still_s=rested_s, pauses=pauses)
+    both = (replace(event.snapshot.positions[0], allowed_s=10.0), waiter)
+    scene.events = [replace(event, snapshot=replace(event.snapshot, positions=both))]
+    return scene
+
+
+@pytest.mark.parametrize("pauses", [(), (Pause(8, 4, 59.6, ago_s=0.0),)])
+def test_a_report_that_falls_between_one_ranks_finishing_and_the_next_names_nobody(pauses):
+    scene = on_one_host(58.75, 0.0, pauses)
+    assert scene.answer() is None and "h0" in examine(scene.bundle()).needs.ages
+
+
+@pytest.mark.parametrize("pauses", [(), (Pause(8, 4, 59.6, ago_s=3.0),)])
+def test_one_that_is_still_there_three_seconds_later_is_named(pauses):
+    assert on_one_host(62.6, 3.0, pauses).answer() == ("attributed", "h0")
 
 
 def test_the_verifier_rejects_a_wait_that_its_controls_pause_explains():

@@ -1,8 +1,8 @@
-"""Whether two hosts' reports are of one moment.
+"""Whether a rank was still in an operation well after its peers had finished it.
 
 Coordinators that are behind read some hosts seconds later than others. A waiter's old report
 beside its peer's new one then shows a rank that is stuck though its peer has finished, which never
-was so. Either test here can only put a proof off, until the waiter has reported again.
+was so. A test here can only put a proof off, until the waiter has reported again.
 """
 
 from collections.abc import Iterable, Sequence
@@ -16,13 +16,21 @@ SKEW_S = 0.1
 
 
 def stayed_as_peers_finished(facts: Facts, node: Node) -> bool:
-    waiters = node.waiters
-    hosts = facts.hosts(waiter.rank for waiter in waiters)
-    far = [rank for rank in node.finished if (facts.host(rank),) != hosts]
-    seen = [at for rank in far if (at := facts.positions[rank])]
-    peers = [*seen, *(facts.last_seen[rank] for rank in far if rank in facts.last_seen)]
+    waiters, ranks = node.waiters, node.finished
+    seen = [at for rank in ranks if (at := facts.positions[rank])]
+    peers = [*seen, *(facts.last_seen[rank] for rank in ranks if rank in facts.last_seen)]
     longest = max(waiters, key=lambda each: each.still_s)
-    return _outlasts(facts, longest, peers) and are_later(facts, waiters, seen)
+    has_stayed = _outlasts(facts, longest, peers) and not just_finished(facts, node)
+    return has_stayed and are_later(facts, waiters, seen)
+
+
+def just_finished(facts: Facts, node: Node) -> list[int]:
+    """Those that then came to rest, but so lately that the others may be about to finish too.
+
+    Even one report can fall between the ranks of a host, since the first to finish causes it.
+    """
+    peers = filter(None, map(facts.positions.__getitem__, node.finished if _applies(facts) else ()))
+    return [at.rank for at in peers if at.state == "ready" and at.still_s < facts.timing.settle_s]
 
 
 def _outlasts(facts: Facts, waiter: Position, peers: Iterable[Position]) -> bool:

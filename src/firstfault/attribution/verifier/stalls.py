@@ -132,8 +132,7 @@ def _inside_an_operation(root: Position, proof: Proof, evidence: Evidence) -> No
         require(not owes(control, op), "its control is stuck")
         is_stale = channels.label(op.channel) in PER_VIEW and control.view < root.view
         require(not is_stale, "its control finished that in an earlier view")
-        is_far = evidence.host(control.rank) != host
-        if is_far and evidence.bundle.rules_version >= FIRST_PROVISIONAL_RULES:
+        if evidence.bundle.rules_version >= FIRST_PROVISIONAL_RULES:
             since = (x.lasted_s for x in control.pauses if (x.ago_s or 0.0) < root.still_s)
             require(root.still_s > sum(since), "its control's pause explains its whole wait")
 
