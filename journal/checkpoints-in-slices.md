@@ -73,7 +73,7 @@ The keys are matched by name, and DCP reshards. Three things cannot be told from
 - **The place in the script.** At a phase's last step, nothing shows whether `scheduler.step()` after the loop had run.
 - **Stages that name their layers alike.** `dcp.save` takes one rank's tensor for a key and drops the rest, with no error. An export compares digests over the replica first, and keeps what differs under `shard_N`.
 
-An export first never replaced a folder, which needed no fence. An outside test showed the price: after a rollback, `step-13` kept the weights that had been given up, in silence. It now takes turns as `job.write` does.
+An export first never replaced a folder, which needed no fence. An outside test showed the price: after a rollback, `step-13` kept the weights that had been given up, in silence. The next version swapped the folders, and a fault between its two renames lost both. Now each export has its own subfolder, and only `.metadata` is replaced, by the turns of `job.write`.
 
 ## Not built
 

@@ -176,10 +176,23 @@ note(weight=model.weight.max().item(), steps=len(losses))
 """
 
 
-def test_a_joiner_whose_first_update_lacks_a_leftover_takes_its_only_twins_state(job):
+def test_a_joiner_whose_first_update_lacks_a_leftover_is_told_to_track_it(job):
     done = job(LEFTOVER, -1, 6)
+    assert (done.status, done.notes) == (1, []) and "The joiner lacked `decay` as" in done.output
+
+
+def test_and_then_trains_on(job):
+    tracked = LEFTOVER.replace("decay, losses = 1.0, []", "losses = []").replace(
+        "decay", "rates.decay"
+    )
+    done = job(
+        "rates = firstfault.torch.Counts(decay=1.0)"
+        + tracked.replace("counts)", "counts, rates)", 1),
+        -1,
+        6,
+    )
     assert done.status == 0 and done.notes[0]["weight"] == done.notes[1]["weight"]
-    assert "takes their state, since it lacked `decay` as" in done.output
+    assert "differed" not in done.output
 
 
 def test_a_list_that_a_joiner_lacks_for_good_is_no_leftover(job):
@@ -187,7 +200,6 @@ def test_a_list_that_a_joiner_lacks_for_good_is_no_leftover(job):
     assert (done.status, done.notes) == (1, []) and "takes their state" not in done.output
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_nor_is_a_flip_beside_a_leftover_that_no_update_reads(job):
     """It comes in the joiner's first update, and `shown` only goes to the log."""
     logs = "print(int(job.step) - shown); shown = int(job.step)"

@@ -66,6 +66,13 @@ def test_one_from_between_two_phases_must_say_so(job):
     assert alike(job("third", "firstfault.torch.StartFrom('between', next_phase=3)"), first)
 
 
+def test_another_programs_folder_is_never_replaced(job, tmp_path):
+    (tmp_path / "within").mkdir()
+    (tmp_path / "within/.metadata").write_text("theirs")
+    assert "is no export" in job("first", None, "exports", flags=["--local-hosts=1"]).output
+    assert (tmp_path / "within/.metadata").read_text() == "theirs"
+
+
 def test_stages_that_name_their_layers_alike_each_get_their_own_back(job):
     flags = "--local-hosts=2", "--pp=2"
     first = job("first", None, "exports", flags=flags)

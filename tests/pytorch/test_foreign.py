@@ -2,6 +2,7 @@
 
 from functools import partial
 from itertools import count
+from types import SimpleNamespace
 
 import pytest
 
@@ -100,22 +101,27 @@ def test_a_folder_that_is_no_checkpoint_is_refused(tmp_path):
         foreign(tmp_path)
 
 
-def test_a_later_lineages_export_stands_wherever_the_earlier_one_was_suspended(
-    tmp_path, monkeypatch
-):
+def test_an_export_is_whole_at_every_line_of_the_next_and_the_latest_stands(tmp_path, monkeypatch):
     monkeypatch.setattr("os.fsync", lambda _: None)
 
-    def export(root, epoch):
+    def begun(root, epoch):
         turns, turn = Lineage(root, 1).ranks[0], Turn(0, epoch, 13, 1)
-        turns.job_name, draft = "job", root / f".export.{turn}.0"
-        (draft / "new").mkdir(parents=True)
-        (draft / "new/.metadata").write_text(str(epoch))
-        place(draft, root / "export", turn, Exports(turns))
+        data = root / f"export/firstfault-1-{turn}.0"
+        metadata = dcp.save({"step": epoch}, checkpoint_id=data)
+        takes = SimpleNamespace(job_name="job", take_turn=turns.take_turn, turns_at=turns.turns_at)
+        return partial(place, data, metadata, turn, Exports(takes))
+
+    def exported(root):
+        return foreign(root / "export", batches=0).course().step
+
+    def overtake(root):
+        assert exported(root) in (0, 1)
+        begun(root, 2)()
 
     for line in count(1):
-        export(root := tmp_path / str(line), 0)
-        both = partial(export, root, 1), line, partial(export, root, 2)
-        if not suspended(*both, ("checkpoints/foreign.py",)):
+        begun(root := tmp_path / str(line), 0)()
+        files = "checkpoints/foreign.py", "loop/files.py"
+        if not suspended(begun(root, 1), line, partial(overtake, root), files):
             break
-        assert (root / "export/.metadata").read_text() == "2" and not [*root.glob(".*")]
-    assert line > 8 and (root / "export/.metadata").read_text() == "1"
+        assert exported(root) == 2 and len([*root.glob("export/firstfault-*")]) == 1
+    assert line > 20 and exported(root) == 1

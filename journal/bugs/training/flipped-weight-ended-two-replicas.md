@@ -57,13 +57,13 @@ We tried again to close those two steps, on paper.
 None touches the longer time in which the elder trains alone. So the copy stays, and the log now names both causes and what to do.
 `test_a_joiner_that_differs_from_its_only_twin_takes_its_state_and_names_both_causes` and `test_an_update_that_a_replica_makes_alone_stands_whatever_its_cause` each run both executions. The [second reader](../../checks-that-changed-for-0.4.0.md#the-last-changes) kept the first as an open bug, since a copy is not the safer action.
 
-## A leftover can be told from a flip
+## Leftovers
 
 We had asked what parts a flip from *any* untracked setting, and nothing does. But the scripts that the copy served are a smaller set.
 A setting that a joiner lacks for good is refused two steps later anyway. Only one that it lacks *for a step* was ever trained rightly, and
 that leaves evidence: the seal's digest of it differs between the two as the step begins, and is equal after it.
 
-So the copy is now made only for such a leftover, and the log names it. Otherwise the job is refused, as in later steps.
+So we made the copy only for such a leftover, and otherwise refused, as in later steps.
 
 | Idea | Why not |
 |---|---|
@@ -72,5 +72,11 @@ So the copy is now made only for such a leftover, and the log names it. Otherwis
 | Test the hosts | A single flip passes every test |
 | Ask the twin once the vote has differed | A third replica that is let in by the same vote changes the group, and a sound job would be refused. The digests ride on the step's reports |
 
-In a step for which the joiner did lack a leftover, its update is no evidence, and its twin has in effect trained alone.
-`test_a_joiner_whose_first_update_lacks_a_leftover_takes_its_only_twins_state` and `test_a_list_that_a_joiner_lacks_for_good_is_no_leftover` hold both sides.
+**That was wrong too.** A second reader added one line that prints the steps since the last print. Its counter is a leftover that no update
+reads, and a flip beside it was copied, under a false cause. Nothing shows what an update has read, and the state before it is gone, so
+it cannot be repeated. Both scripts are now refused, and the leftover is named: tracking it takes two lines.
+
+**Cost.** A sound script with such a variable, left with one replica, now stops at its rejoin, and its rerun trains again from the last
+checkpoint. A save at each such join would spare those steps, and is not built.
+
+`test_nor_is_a_flip_beside_a_leftover_that_no_update_reads` and `test_a_joiner_whose_first_update_lacks_a_leftover_is_told_to_track_it` hold both sides.

@@ -3,13 +3,14 @@
 A misfit is a ValueError, or whatever the script's objects raise.
 """
 
-import errno
 import os
+import pickle
 import re
 import secrets
 import shutil
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -23,14 +24,14 @@ from firstfault.torch import skeleton
 from firstfault.torch.checkpoints import names
 from firstfault.torch.checkpoints.by_name import Load, Named
 from firstfault.torch.loop.course import Course
-from firstfault.torch.loop.files import Exports, beside
+from firstfault.torch.loop.files import Exports
 from firstfault.torch.refusal import RefusalError
 from firstfault.torch.state import digests
 from firstfault.torch.state.tracked import State
 
 METADATA = ".metadata"
 _STEP_KEYS = names.STEP, "global_step", "train_state.step"  # the last is torchtitan's
-_PART = "-part"  # ends the name of a draft, until it is whole
+_DATA = "firstfault-1-"  # begins the name of an export's subfolder, with the version of its keys
 _SHAPE = "shape"  # of the replica that has exported it, if its ranks held different things
 
 
@@ -94,12 +95,15 @@ class Foreign:
 def export(
     folder: Path, state: State, course: Course, job: Job, exports: Exports, leads: bool
 ) -> bool:
-    """In every rank of a replica, whose first decides. The folder appears whole."""
+    """In every rank of a replica, whose first decides.
+
+    Each export has a subfolder of its own. Only the metadata, which names that, is replaced.
+    """
     import torch.distributed.checkpoint as dcp
 
     shard = dist.group.WORLD.rank()
-    turn = exports.next_turn(folder, course.step, 2 * course.loop + bool(course.ending))
-    name = f".{folder.name}.{turn}.{secrets.token_hex(4)}"
+    turn = exports.next_turn(folder / METADATA, course.step, 2 * course.loop + bool(course.ending))
+    name = f"{_DATA}{turn}.{secrets.token_hex(4)}"
     first = [(name, _may_replace(folder)) if leads and not shard else ("", True)]
     dist.broadcast_object_list(first, group_src=0)
     name, may_replace = first[0]
@@ -107,43 +111,40 @@ def export(
         raise RefusalError(f"{folder} is there, and is no export; give the export its own folder")
     if not name:
         return False
-    part, unused = folder.with_name(f"{name}{_PART}"), course.unused()
+    unused = course.unused()
     counts = {names.STEP: int(course.step), names.BATCHES: unused.number(len(unused.skipped))}
-    dcp.save(counts | _kept_apart(names.named(state), job, shard), checkpoint_id=part / "new")
-    placed = [not shard and place(part.rename(folder.with_name(name)), folder, turn, exports)]
+    tree = counts | _kept_apart(names.named(state), job, shard)
+    metadata = dcp.save(tree, checkpoint_id=folder / name)
+    placed = [not shard and place(folder / name, metadata, turn, exports)]
     dist.broadcast_object_list(placed, group_src=0)
     return placed[0]
 
 
-def place(draft: Path, folder: Path, turn: Turn, exports: Exports) -> bool:
-    """As in `Exports`, both renames need the draft, which a later turn first takes away."""
-    try:
-        if not exports.take_turn(folder, turn):
-            return False
-        for other, its in beside(folder):
-            # A lead that only sits out may still be writing its part.
-            is_over = its[:2] < turn[:2] or not other.name.endswith(_PART)
-            if its < turn and is_over and other.is_dir():
-                Disk(other.parent).remove(other.name)
-        with suppress(FileNotFoundError):
-            folder.rename(draft / "old")
-        (draft / "new").rename(folder)
-        Disk(folder.parent).sync(f"{folder.name}/{METADATA}")
-    except OSError as error:
-        if error.errno not in (errno.ENOENT, errno.ENOTEMPTY):  # another has had its turn meanwhile
-            raise
+def place(data: Path, metadata: Any, turn: Turn, exports: Exports) -> bool:
+    """Until one rename makes that subfolder the export, the one before stays whole."""
+    folder, disk = data.parent, Disk(data.parent.parent)
+    for each in metadata.storage_data.values():
+        each.relative_path = f"{data.name}/{each.relative_path}"
+    with suppress(FileNotFoundError):  # a later turn has taken it away, and then this one fails
+        disk.sync(f"{folder.name}/{data.name}/{METADATA}")
+    if not exports.write(folder / METADATA, turn, partial(pickle.dump, metadata)):
         return False
-    finally:
-        shutil.rmtree(draft, ignore_errors=True)
+    disk.sync(f"{folder.name}/{METADATA}")
+    for other in list(folder.glob(f"{_DATA}*")):
+        its = Turn.parse(other.stem.removeprefix(_DATA))
+        # A lead that only sits out may still be writing its own.
+        if its and its < turn and (its[:2] < turn[:2] or (other / METADATA).exists()):
+            shutil.rmtree(other, ignore_errors=True)
     return True
 
 
 def _may_replace(folder: Path) -> bool:
+    """Not another program's checkpoint, which may be the only copy."""
     try:
         held = os.listdir(folder)
     except OSError as error:
         return isinstance(error, FileNotFoundError)
-    return all(each == METADATA or each.endswith(".distcp") for each in held)
+    return not held or any(each.startswith(_DATA) for each in held)
 
 
 def _kept_apart(tree: dict[str, Any], job: Job, shard: int) -> dict[str, Any]:

@@ -3,7 +3,7 @@
 | They differ | Then |
 |---|---|
 | From a majority | The odd ones take its state. What one of them has just saved is saved again |
-| In a joiner, from its only twin, by a leftover | The joiner takes that state |
+| In a joiner, from its only twin | The job is refused, and any leftover is named |
 | With no majority, as a host's error would leave them | All go back to the checkpoint |
 | Otherwise, or again after either of those | The job is refused |
 
@@ -30,6 +30,10 @@ MAX_HEALS_IN_A_ROW = 2
 OTHER_SHARD_S = 10.0  # for the shard that differs to end the job, with a message that names the key
 MAX_NAMED_KEYS = 3
 PARTED = "parted"  # the mark of a lineage that was given up for a difference
+_LACKED = (
+    ". The joiner lacked {} as the last iteration had left that. If the update reads it, keep it "
+    "in a firstfault.torch.Counts at the end of job.track(), or work it out from step.number"
+)
 
 Exchange = Callable[[bytes], list[bytes]]  # it gives nothing if twins cannot be asked
 
@@ -51,20 +55,23 @@ class Differences:
         exchange: Exchange,
     ) -> None:
         """Returns if the odd ones may take their twins' state. `summed` is None at a loop's end."""
-        runtime, odd, why = self._runtime, {*order.replicas}, ""
+        runtime, odd = self._runtime, {*order.replicas}
         is_hopeless = order.split or course.note_differing(order.replicas) > MAX_HEALS_IN_A_ROW
         is_unproven = len(course.dealt) > 1 == len({*course.dealt} - odd) and not is_hopeless
-        if is_unproven:
-            names = leftovers.found(self.before, summed or self._at_the_end(exchange))
-            why = f", since it lacked {listed(names)} as the last iteration had left that"
-            is_unproven = not names
+        names = (
+            leftovers.found(self.before, summed or self._at_the_end(exchange))
+            if is_unproven
+            else []
+        )
         if is_hopeless or is_unproven:
             if refusal := self._give_up(order, course, state, is_saved, exchange, is_unproven):
-                raise refusal
+                raise (
+                    RefusalError(f"{refusal}{_LACKED.format(listed(names))}") if names else refusal
+                )
         elif runtime.replica in odd and runtime.shard == 0:
             runtime.say(
                 f"replica {runtime.replica} differed from its twins after {order.step} steps, "
-                f"and takes their state{why}"
+                "and takes their state"
             )
 
     def _at_the_end(self, exchange: Exchange) -> leftovers.Values:

@@ -1,9 +1,9 @@
 """Why a joiner's first updates may differ from those of its only twin, with both hosts sound.
 
 An update may use a *leftover*: an untracked value that the last iteration set, such as the next
-rate. A joiner lacks it for one step, so its update says nothing of its twin's. The two show that by
-digests of what their scripts have changed: a leftover differed as the step began, and is now equal.
-With no leftover, nothing says that the twin's update is the right one, so it is not copied.
+rate. A joiner lacks it for one step. The two show that by digests of what their scripts have
+changed: a leftover differed as the step began, and is now equal.
+It only goes into the refusal, since nothing shows that the update has read it.
 """
 
 from collections.abc import Iterable, Mapping
