@@ -39,6 +39,7 @@ was paused cannot write into a directory that has since been restored.
   the proof's window. A test holds all else in both folds equal, on fuzzed ledgers.
 - **Only digests compare values.** So do the two searches for orphans. A member that had accepted the original, and later learned the
   thinned value, would have told the operator of a lost record after a `recover`.
+- **A notice can go by the wall clock.** One step of it by a day ended the notice and aged every volume. Only running time counts now.
 
 ## Checks
 

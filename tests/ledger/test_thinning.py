@@ -8,6 +8,7 @@ from contextlib import closing, suppress
 from dataclasses import replace as varied
 from functools import cache
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -35,7 +36,7 @@ from tests.ledger.test_real_disks import FIXTURE, Site, empty, rot
 from tests.ledger.test_snapshots import contents, decider_after, fuzzed_ledger, history_after
 from tests.operator.staged import until
 
-DAY_NS = 86_400 * 10**9
+DAY_S = 86_400.0
 BUNDLE_BYTES = 300_000
 SEEDS = int(os.environ.get("THINNING_SEEDS", "24"))
 
@@ -90,12 +91,13 @@ def written(data, values, **limits):
     return volumes[-1].end
 
 
-def thinner(data, limit_bytes=1, now_ns=10**6 * DAY_NS, disk=None):
-    """It gave notice a day ago."""
+def thinner(data, limit_bytes=1, disk=None):
+    """Its notice is over for every volume."""
     retention = RetentionTable(ledger_gib=limit_bytes / 2**30)
     (data / "ledger").mkdir(exist_ok=True)
-    write_records(data / "ledger" / NOTICE_FILE, NOTICE_KIND, [b"%d" % (now_ns - DAY_NS)])
-    return Thinner(data, retention, Machine(disk or Disk(), wall_ns=lambda: now_ns))
+    notice = msgspec.msgpack.encode((0.0, 1 << 30, 1 << 30))
+    write_records(data / "ledger" / NOTICE_FILE, NOTICE_KIND, [notice])
+    return Thinner(data, retention, Machine(disk or Disk()))
 
 
 def kept(data, end):
@@ -107,31 +109,31 @@ def test_the_disk_use_levels_off_and_the_latest_bundles_stay(tmp_path):
     keeper = thinner(tmp_path, limit_bytes)
     for volume in volumes_of(follow_ups(range(280))):
         Volumes(tmp_path).write(volume)
-        keeper.thin(volume.end.slot)
+        keeper.thin(volume.end.slot, DAY_S)
         sizes.append(sum(path.stat().st_size for path in (tmp_path / "ledger").iterdir()))
     assert len(sizes) == 20 and max(sizes) <= limit_bytes
     assert kept(tmp_path, Volumes(tmp_path).end()) == [False] * 252 + [True] * 28
 
 
-def test_no_bundle_goes_within_the_limit_or_the_last_day_or_from_a_volume_in_repair(tmp_path):
-    end = written(tmp_path, follow_ups(n * DAY_NS // 2 for n in range(6)), volume_values=1)
-    for limit_bytes, up_to, gone in ((1 << 30, 6, 0), (1, 2, 2), (1, 6, 4)):
-        thinner(tmp_path, limit_bytes, now_ns=5 * DAY_NS // 2).thin(up_to)
+def test_no_bundle_goes_within_the_limit_or_from_a_volume_in_repair(tmp_path):
+    end = written(tmp_path, follow_ups(range(6)), volume_values=1)
+    for limit_bytes, up_to, gone in ((1 << 30, 6, 0), (1, 2, 2), (1, 6, 6)):
+        thinner(tmp_path, limit_bytes).thin(up_to)
         assert kept(tmp_path, end) == [False] * gone + [True] * (6 - gone)
 
 
-def test_a_ledger_that_is_found_over_the_limit_first_gets_a_days_notice(tmp_path):
-    end = written(tmp_path, follow_ups(range(2)), volume_values=1)
-    for hours, limit_gib, is_kept in (
-        (0, 1, True),
-        (50, 1e-9, True),
-        (73, 1e-9, True),
-        (74, 1e-9, False),
-    ):
-        now_ns = 100 * DAY_NS + hours * DAY_NS // 24
-        machine = Machine(wall_ns=lambda now_ns=now_ns: now_ns)
-        (started := Thinner(tmp_path, RetentionTable(ledger_gib=limit_gib), machine)).thin(2)
-        assert kept(tmp_path, end) == [is_kept] * 2
+def test_a_bundle_goes_only_after_a_day_of_running_with_a_notice_whatever_the_clock_says(tmp_path):
+    """Each turn is a new start. The notice begins afresh once the ledger has been well within."""
+    end = written(tmp_path, follow_ups(range(3)), volume_values=1)
+    turns = (
+        (1e-9, 2, 0, 0), (1e-9, 2, 23, 0), (1, 2, 9, 0), (1e-9, 2, 50, 0), (1e-9, 3, 23, 0),
+        (1e-9, 3, 1, 2), (1e-9, 3, 23, 2), (1e-9, 3, 1, 3),
+    )  # fmt: skip
+    for number, (limit_gib, archived, hours, gone) in enumerate(turns):
+        machine = Machine(wall_ns=lambda number=number: number % 2 * 4 * 10**18)
+        started = Thinner(tmp_path, RetentionTable(ledger_gib=limit_gib), machine)
+        started.thin(archived, hours * 3600.0)
+        assert kept(tmp_path, end) == [False] * gone + [True] * (3 - gone)
         assert ("raise `retention.ledger_gib`" in started.notice) == (limit_gib < 1)
 
 

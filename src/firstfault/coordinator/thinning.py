@@ -2,8 +2,9 @@
 
 Bundles are nearly all of a ledger's bytes, and nothing is decided from them again. Every record
 stays, so the state is still a fold over all of them, and a peer still catches up by copying them.
-Each coordinator thins by itself, and needs no agreement. It first gives notice for `keep_hours`,
-even if an upgrade finds it over the limit. See journal/bounding-the-ledger.md.
+Each coordinator thins by itself, and needs no agreement. It thins only volumes that it has held
+for `keep_hours` of its own running time, all of it with a notice in `status`. So no wall clock is
+trusted, and an upgrade deletes nothing at once. See journal/bounding-the-ledger.md.
 """
 
 import asyncio
@@ -12,7 +13,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import structlog
-from msgspec import Raw, msgpack
+from msgspec import DecodeError, Raw, Struct, msgpack
 
 from firstfault import records
 from firstfault.config.cluster import RetentionTable
@@ -22,12 +23,20 @@ from firstfault.coordinator.machine import Machine
 from firstfault.ledger import digests
 from firstfault.store.logfile import read_records, write_records
 
-LOOK_EVERY_S = 10.0
-NOTICE_FILE = NOTICE_KIND = "notice"  # when `status` first said that the limit is near
+LOOK_EVERY_S = 5.0
+NOTICE_FILE = NOTICE_KIND = "notice"
 NOTICE_SHARE = 0.5  # of the limit
 
 _log = structlog.get_logger()
 _fields = msgpack.Decoder(dict[str, Raw]).decode
+
+
+class _Notice(Struct, array_like=True):
+    """In a file, for as long as the limit is near."""
+
+    ran_s: float  # since the volumes ended at `end`
+    end: int
+    due: int = 0  # the volumes before this slot have had their time
 
 
 def thinned(before: bytes, value: bytes) -> bytes:
@@ -57,39 +66,50 @@ class Thinner:
 
     async def run(self, local: LocalClient) -> None:
         while True:
+            await asyncio.sleep(
+                LOOK_EVERY_S
+            )  # first, so that no start counts time that it never ran
             with suppress(NoQuorum):
-                await asyncio.to_thread(self.thin, await local.archived())
+                await asyncio.to_thread(self.thin, await local.archived(), LOOK_EVERY_S)
             local.notes = (self.notice,) if self.notice else ()
-            await asyncio.sleep(LOOK_EVERY_S)
 
-    def thin(self, end: int) -> None:
-        """The deciding process writes no volume before `end` again. It blocks."""
+    def thin(self, end: int, ran_s: float = 0.0) -> None:
+        """The deciding process writes no volume before `end` again. It blocks.
+
+        `ran_s` is how long the coordinator has run since the last call.
+        """
         try:
             sizes = self._volumes.sizes()
             over_bytes = sum(sizes.values()) - self._retention.ledger_gib * 2**30
-            is_due = self._give_notice(sum(sizes.values()) / 2**30)
-            for first, size_bytes in sizes.items() if is_due else ():
-                if over_bytes > 0 and first < end and first not in self._done:
+            due = self._give_notice(sum(sizes.values()) / 2**30, end, ran_s)
+            for first, size_bytes in sizes.items():
+                if over_bytes > 0 and first < min(due, end) and first not in self._done:
                     over_bytes -= size_bytes - (self._thin(first) or size_bytes)
         except OSError as error:
             _log.warning("cannot delete the oldest bundles", error=str(error))
 
-    def _give_notice(self, used_gib: float) -> bool:
-        """Returns whether it has been given for long enough."""
-        limit_gib, now_ns = self._retention.ledger_gib, self._machine.wall_ns()
+    def _give_notice(self, used_gib: float, end: int, ran_s: float) -> int:
+        """Returns the slot before which volumes have had it for long enough."""
+        limit_gib = self._retention.ledger_gib
         if used_gib < NOTICE_SHARE * limit_gib:
             self.notice = ""
-            return False
+            self._notice_path.unlink(missing_ok=True)
+            return 0
         self.notice = (
             f"The ledger takes {used_gib:.2g} GiB. Past {limit_gib:g}, the oldest verdicts lose"
             " their bundles. To keep those, raise `retention.ledger_gib` or take a backup."
         )
         try:
-            since_ns = int(b"".join(read_records(self._notice_path, NOTICE_KIND)))
-        except (FileNotFoundError, ValueError):
-            write_records(self._notice_path, NOTICE_KIND, [b"%d" % now_ns], self._machine.disk)
-            return False
-        return abs(now_ns - since_ns) >= self._retention.keep_hours * 3600e9
+            found = msgpack.decode(
+                b"".join(read_records(self._notice_path, NOTICE_KIND)), type=_Notice
+            )
+            found.ran_s += ran_s
+        except (FileNotFoundError, ValueError, DecodeError):
+            found = _Notice(0.0, end)
+        if found.ran_s >= self._retention.keep_hours * 3600:
+            found = _Notice(0.0, end, found.end)
+        write_records(self._notice_path, NOTICE_KIND, [msgpack.encode(found)], self._machine.disk)
+        return found.due
 
     def _thin(self, first: int) -> int:
         """Returns the volume's size, if that has changed."""
@@ -97,9 +117,6 @@ class Thinner:
             volume = self._volumes.read(first)
         except LostVolume:  # whoever next needs it has it repaired
             self._done.add(first)
-            return 0
-        age_ns = self._machine.wall_ns() - records.decode(volume.values[-1]).wall_ns
-        if abs(age_ns) < self._retention.keep_hours * 3600e9:
             return 0
         thin = volume.mapped(thinned)
         size_bytes = self._volumes.write(thin, self._machine.disk) if thin != volume else 0
