@@ -153,7 +153,7 @@ def test_a_rollback_outlasts_a_kill_and_deletes_no_later_checkpoint(run, tmp_pat
     command = job.begin("rollback", step)
     until(lambda: job.run.told("Plan: epoch 2"))
     saved = set(tmp_path.glob("checkpoints/lineage-0/step-*/shard-0"))
-    until(lambda: any(note["generation"] == 2 for note in job.steps))
+    until(lambda: job.latest(0)["generation"] == 2)
     os.kill(job.latest(0)["pid"], signal.SIGKILL)
     assert command.wait(120) == 0
     assert min(note["number"] for note in job.steps if note["generation"] == 2) == step
