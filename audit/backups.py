@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from audit.cluster import FIRSTFAULT
+from audit.records import FATAL
 from audit.world import World
 
 GAP_S = 20
@@ -32,7 +33,8 @@ def _read(folder: Path) -> dict[str, Any]:
         command = [FIRSTFAULT, *words, "--json", "--data-dir", str(folder)]
         return subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout
 
-    events = ask("events", "--grep", "audit-post", "--limit", "0").splitlines()
+    found = (ask("events", "--grep", text, "--limit", "0") for text in ("audit-post", FATAL))
+    events = b"".join(found).splitlines()
     rows = json.loads(ask("history", "--last", "1000000"))
     return {
         "records": [[row["slot"], row["wall_ns"]] for row in rows],

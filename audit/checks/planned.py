@@ -9,7 +9,6 @@ from collections.abc import Iterator
 
 from audit.checks.ledger import floor_at
 from audit.checks.record import Record
-from audit.records import FATAL
 
 
 def moves(record: Record) -> Iterator[str]:
@@ -53,10 +52,8 @@ def backups(record: Record) -> Iterator[str]:
         if (lacks := seen_by(note["sent_s"]) - len(held["records"])) > 0:
             yield f"{what} lacks {lacks} records"
         posts = (post for post in record.succeeded("post") if post["at_s"] < note["sent_s"])
-        ours = (post for post in posts if post["body"]["lines"] != [FATAL])
-        if lost := {event for post in ours for event in post["answer"]["events"]} - {
-            *held["events"]
-        }:
+        acknowledged = {event for post in posts for event in post["answer"]["events"]}
+        if lost := acknowledged.difference(held["events"]):
             yield f"{what} lacks {len(lost)} events"
     if record.of("backup") and all(note["code"] for note in record.of("backup")):
         yield "no backup succeeded"
