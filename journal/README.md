@@ -4,6 +4,31 @@ Each file here records one design decision: the problem, every option that was t
 guesses. An entry describes the code as it was when the entry was written, so its paths may have moved since.
 [bugs/](bugs/README.md) has an entry for each bug that testers found, by area.
 
+## Start here
+
+These twenty decisions shape the product most.
+
+1. [One model of blame](one-model-of-blame.md). One graph of waits explains every verdict.
+2. [An origin is not a fault](origin-and-fault.md). Where trouble began is not proof of a broken host.
+3. [Provisional verdicts, and one deadline](early-verdicts.md). Name at once, and act only when it has lasted.
+4. [Convict by test](convict-by-test.md). A diagnosis decides what a suspect is.
+5. [A verdict is not a plan](when-to-plan.md). What is worth a restart.
+6. [Sitting out is the default](sitting-out.md). The others train on without a stopped replica.
+7. [Making the step protocol survive skipped views and stale ranks](step-protocol.md). How ranks agree on a step with no coordinator.
+8. [The same global batch, whoever is away](the-same-global-batch.md). A fault does not change what is trained.
+9. [A standby shares or shadows](a-standby-shares-or-shadows.md). Nor how fast.
+10. [A fault's time line](a-faults-time-line.md). What survivors still lose, and to what.
+11. [A replacement is a resume](a-replacement-is-a-resume.md). The contract with a script.
+12. [One seal in place of the detectors of untracked state](one-seal.md). Refusing state that a new process would lack.
+13. [Finding wrong numbers by repeating a batch](wrong-numbers.md). Faults that stop nothing.
+14. [Fused checks](fused-checks.md). What those checks cost a healthy step.
+15. [Who decides which checkpoint is loaded, and which is deleted](checkpoint-authority.md). Why a zombie cannot lose a checkpoint.
+16. [A ledger that trusts no disk](ledger-protocol.md). Decisions that survive old and empty disks.
+17. [Ingest, and keeping a fault's record ahead of the storm](ingest.md). Evidence in two lanes.
+18. [What the deciding process spends](what-the-decider-spends.md). The limit on scale.
+19. [Virtual time, the oracle and the fuzzer](virtual-time.md). How all this is tested.
+20. [Where the time goes](where-the-time-goes.md). The main job at full size, beside its limits.
+
 ## Naming the host
 
 - [One model of blame](one-model-of-blame.md)
@@ -25,6 +50,8 @@ guesses. An entry describes the code as it was when the entry was written, so it
 - [A starved machine named sound hosts](a-starved-machine.md)
 - [Provisional verdicts, and one deadline](early-verdicts.md)
 - [How the last rows of wrong answers ended](the-rows-of-wrong-answers.md)
+- [Naming a switch](naming-a-switch.md)
+- [A waiter's old report beside its peer's new one](reports-of-different-moments.md)
 
 ## Plans, sitting out and the pool
 
@@ -45,6 +72,11 @@ guesses. An entry describes the code as it was when the entry was written, so it
 - [Evidence that cannot be dated](evidence-with-no-date.md)
 - [A second frozen host held the job for 51 s](a-second-frozen-host.md)
 - [A standby and a global batch in the simulator](a-standby-in-the-simulator.md)
+- [A slow shadow, and two stalls that nobody caused](a-slow-shadow.md)
+- [A fault's time line](a-faults-time-line.md)
+- [Planned moves: giving up a seat before leaving](planned-moves.md)
+- [Resizing a running job](resizing.md)
+- [Rolling back, and deleting nothing](rolling-back.md)
 
 ## The step and PyTorch
 
@@ -79,6 +111,11 @@ guesses. An entry describes the code as it was when the entry was written, so it
 - [NCCL proves itself](nccl-proves-itself.md)
 - [Hugging Face and Lightning, by one line](frameworks-by-one-line.md)
 - [Megatron-Core](megatron.md)
+- [Checkpoints in slices](checkpoints-in-slices.md)
+- [Finer sums for 16-bit gradients](finer-sums.md)
+- [One walk over the model, and less Python for each tensor](one-walk.md)
+- [Megatron-LM's `pretrain`](megatron-lm.md)
+- [The best checkpoint after a restart](the-best-checkpoint-after-a-restart.md)
 
 ## The host and the launcher
 
@@ -95,6 +132,7 @@ guesses. An entry describes the code as it was when the entry was written, so it
 - [An agent above its job](an-agent-above-its-job.md)
 - [The kernel confines a rehearsal](the-kernel-confines-a-rehearsal.md)
 - [An elastic job whose script never joins](an-elastic-job-with-no-join.md)
+- [Kubernetes: identity, certificates, addresses and a pod's end](kubernetes.md)
 
 ## The ledger and the evidence store
 
@@ -116,6 +154,9 @@ guesses. An entry describes the code as it was when the entry was written, so it
 - [Time-outs between coordinators, and evidence for an excusal](time-outs-between-coordinators.md)
 - [What a `recover` goes on without](what-a-recover-goes-on-without.md)
 - [Changing the credentials under a running job](changing-the-credentials.md)
+- [A mark in memory, to show that a disk is not old](a-mark-in-memory.md)
+- [Bounding the ledger](bounding-the-ledger.md)
+- [Backups of a live cluster](backups-of-a-live-cluster.md)
 
 ## Logs, and what operators are shown
 
@@ -169,3 +210,6 @@ guesses. An entry describes the code as it was when the entry was written, so it
 - [Measuring lost time and harm](lost-time-and-harm.md)
 - [Where a dead GPU's time goes on real machines](lost-time-on-real-machines.md)
 - [The main job, the audit and the fuzzer on the fixed code](fresh-runs-at-full-size-and-by-fuzz.md)
+- [A pack's turns](a-packs-turns.md)
+- [Goodput at five faults an hour](goodput-at-five-faults-an-hour.md)
+- [Judging a large run](judging-a-large-run.md)
