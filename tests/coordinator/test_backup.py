@@ -13,10 +13,12 @@ import uvloop
 
 from firstfault.cli.connect import connect
 from firstfault.coordinator import backup
+from firstfault.coordinator.api.archive import Archive
 from firstfault.coordinator.api.errors import Unreachable
 from firstfault.report.models import EventQuery
 from firstfault.sim.bench.cluster import LocalCluster
 from firstfault.store.reader import EvidenceReader
+from firstfault.store.wholeness import repaired_flaws
 from firstfault.wire.messages import Heartbeat
 from tests.coordinator.test_shell import HOSTS, JOB, Host, stored
 from tests.store.batches import batch
@@ -165,3 +167,28 @@ def test_a_copy_that_fails_its_check_leaves_nothing(data, tmp_path):
 def test_a_backup_that_cannot_work_says_why(data, tmp_path, source, target, why):
     with pytest.raises(ValueError, match=why):
         backup.write_backup(tmp_path / source, tmp_path / target, lambda _: 0)
+
+
+@pytest.mark.processes
+def test_a_damaged_ledger_can_be_backed_up_once_it_is_repaired(cluster, tmp_path):
+    data = cluster.config.coordinator("c2").data
+
+    async def scenario():
+        cluster.start()
+        client = connect(cluster.path, [api(cluster, "c2")], None)
+        await until(lambda: is_deciding(client) and repaired_flaws(data) is not None)
+        for verb in ("pause", "resume") * 4:
+            client.act(verb)
+        records = len(client.entries(0))
+        cluster.kill("c2")
+        log = bytearray((data / "ledger.log").read_bytes())
+        log[len(log) // 2] ^= 255
+        (data / "ledger.log").write_bytes(log)
+        assert Archive(data).warning
+        cluster.start("c2")
+        await until(lambda: repaired_flaws(data))
+        done = back_up(cluster, tmp_path / "backup")
+        assert done.returncode == 0, done.stderr
+        assert Archive(tmp_path / "backup").history.state.slot >= records
+
+    uvloop.run(scenario())

@@ -42,8 +42,10 @@ class Archive(Reports):
         except (OSError, ValueError) as error:
             raise Rejected(f"cannot read {data_dir} as a data directory: {error}") from error
         reached = Extent(last=end.slot, open_bytes=log.records[-1].end if log.records else 0)
-        is_short = (extent and reached < extent) or repaired_flaws(data_dir) is None
-        has_hole = log.damage == "corrupt" or memory.has_gap or self._volumes.is_damaged_at(end)
+        repaired = repaired_flaws(data_dir)  # their bad bytes stay in the log
+        is_short = (extent and reached < extent) or repaired is None
+        is_corrupt = log.damage == "corrupt" and log.flaw != (repaired or {}).get(LEDGER_FILE)
+        has_hole = is_corrupt or memory.has_gap or self._volumes.is_damaged_at(end)
         if is_short or has_hole:
             self.warning = (
                 f"the ledger in {data_dir} is damaged, so this may lack whatever came after its"
