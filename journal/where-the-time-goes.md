@@ -630,3 +630,298 @@ The decider, the simulator and the standby have all changed since, and one machi
 6. In a short run at 131,072 ranks with the mix's rarer kinds, what falls behind first now, and does the checker end?
 7. Over 30 faults of the mix at 24,576 ranks, what do the survivors lose, with and without a global batch?
 8. What do they lose at 131,072 ranks, and what goodput does that give at five faults an hour?
+
+Each machine ran a loop for 8 s first, and their speeds differed by five times. The quickest became coordinators, and the slowest third were given back. Ranks now [make up their pack's turns](a-packs-turns.md), so
+these calm steps are near nominal by construction, and losses are not comparable with those above. A coordinator's children 0 to 3 are fronts, 4 to 7 gateways, and 8 the API with its indexer.
+
+### A short run at 131,072 ranks
+
+Six faults ran on 62 machines, before that making up and with no choice of machines. **It failed `blame`.** As a wait for storage ended, a sound host down the pipeline was named as stuck, from its old report and its neighbour's new one.
+A killed coordinator had heard no host 95 s after its return: 33,000 connections each gave up after 3 s, and their retries kept its network that slow. Deciders were 1 to 8 s behind, and a dead host was named after 10.5 s. A calm step took 10.8 s.
+[The checker ended](judging-a-large-run.md). Bundles are now of one moment, and time-outs to connect grow.
+
+The first run at 24,576 ranks was stopped twice in its first minutes, by a mistake of ours: `bench job` had drawn the whole pod's switch in place of a rack's.
+
+### 30 faults at 24,576 ranks
+
+This ran on `e4210cc5`, with 12 machines for hosts, so 261 ranks to a core. Every check held, through ten losses of two coordinators, and none of 59 million events was lost.
+
+**Each kind's mean and worst, in seconds**
+
+| Kind | Named | Lost | Lateness taken off that | Lost in steps with a new view | Limit | Replica-steps dropped |
+|---|---|---|---|---|---|---|
+| host_crash (5) | 3.77, 3.99 | 0.69, 2.68 | 0.00, 0.00 | 0.35, 2.32 | 0.22, 0.62 | 0.00, 0.00 |
+| gpu_fatal (6) | 0.32, 0.39 | 1.99, 4.06 | 0.00, 0.00 | 0.84, 1.70 | 0.12, 0.12 | 0.00, 0.00 |
+| gpu_hang (4) | 10.94, 11.19 | 1.44, 2.60 | 0.00, 0.00 | 0.80, 2.06 | 0.12, 0.13 | 0.00, 0.00 |
+| nic_down (3) | 3.18, 3.26 | 1.75, 2.98 | 0.00, 0.00 | 0.85, 1.53 | 0.12, 0.12 | 0.00, 0.00 |
+| maintenance (3) | - | 0.62, 0.72 | 0.00, 0.00 | -0.01, 0.14 | 0.12, 0.12 | 0.00, 0.00 |
+| rank_crash (3) | 0.95, 1.65 | 1.84, 2.69 | 0.00, 0.00 | 1.21, 1.99 | 0.12, 0.12 | 0.00, 0.00 |
+| switch_down (1) | 6.81, 6.81 | 4.20, 4.20 | 0.00, 0.00 | 3.46, 3.46 | 0.83, 0.83 | 0.00, 0.00 |
+| storage_wait (2) | - | 1.03, 1.16 | 0.00, 0.00 | 0.23, 0.65 | 0.12, 0.12 | 0.00, 0.00 |
+| Dead GPUs, hosts and ports (17) | 1.95, 3.99 | 1.54, 4.06 | 0.00, 0.00 | 0.77, 2.32 | 0.15, 0.62 | 0.00, 0.00 |
+
+**Goodput**
+
+| What | Figure |
+|---|---|
+| A calm step | 10.011 s: plain 9.927, checks 0.073, vote 0.002, unexplained 0.000, repeats 0.000, saves 0.009 |
+| A fault's mean cost in time and batches, s | gpu_fatal 3.03, gpu_hang 2.12, host_crash 0.91, maintenance 0.62, nic_down 2.92, rank_crash 2.73, slow_link 3.23, storage_wait 1.51, switch_down 5.09 |
+| This run's own goodput | 93.27% |
+| At 5 faults an hour, of 2.25 s each | 98.85% |
+| The same without the calm step's unexplained part | 98.85% |
+| Kinds of the mix that those two leave out | slow_link, wrong_numbers |
+
+**Seconds until half, 90% and all had finished (and the limit)**
+
+| Phase | host_crash (5) | gpu_fatal (6) | gpu_hang (4) | nic_down (3) | maintenance (3) | rank_crash (3) | switch_down (1) | storage_wait (2) |
+|---|---|---|---|---|---|---|---|---|
+| symptom | 1.26, 1.41, 1.93 (0.00) | 0.39, 0.56, 1.59 (0.00) | 2.72, 2.89, 3.69 (0.00) | 0.84, 1.01, 1.46 (0.00) | 14.64, 14.81, 21.79 (0.00) | 0.36, 0.55, 1.05 (0.00) | 1.42, 1.60, 2.08 (0.00) | 2.93, 3.11, 3.52 (0.00) |
+| detection | 1.05, 1.05, 1.40 (0.00) | 0.08, 0.08, 0.32 (0.00) | 2.51, 2.51, 2.71 (1.00) | 0.65, 0.65, 0.67 (0.00) | 14.45, 14.45, 20.69 (0.00) | 0.17, 0.17, 0.22 (0.00) | 1.22, 1.22, 1.22 (0.00) | 2.73, 2.73, 2.83 (1.00) |
+| sit-out | 1.18, 1.19, 5.77 (0.00) | 0.37, 0.60, 6.29 (0.00) | 2.59, 2.77, 7.36 (1.00) | 0.77, 0.99, 7.79 (0.00) | 14.56, 14.73, 20.94 (0.00) | 0.25, 0.35, 7.08 (0.00) | 1.30, 1.30, 1.30 (0.00) | 2.83, 5.38, 8.01 (1.00) |
+| view delivered | 1.27, 1.48, 2.22 (0.00) | 0.43, 0.74, 2.42 (0.00) | 2.76, 3.06, 4.39 (1.00) | 0.88, 1.09, 1.75 (0.00) | 14.65, 15.05, 22.48 (0.00) | 0.41, 0.78, 2.29 (0.00) | 1.44, 1.73, 3.67 (0.00) | 2.98, 3.22, 3.68 (1.00) |
+| regroup | 2.24, 2.31, 2.61 (0.70) | 1.50, 1.85, 5.07 (0.70) | 3.73, 3.93, 9.13 (1.70) | 1.76, 2.02, 4.22 (0.70) | 15.75, 16.12, 22.52 (0.70) | 1.39, 1.49, 4.26 (0.70) | 2.47, 2.65, 2.84 (0.70) | 4.04, 4.17, 10.52 (1.70) |
+| step committed | 5.61, 5.65, 9.60 (5.49) | 5.44, 5.56, 9.56 (4.78) | 5.93, 5.98, 8.64 (5.53) | 4.55, 4.60, 7.37 (4.01) | 24.40, 24.47, 30.88 (23.96) | 5.40, 5.48, 7.94 (4.40) | 3.34, 3.43, 3.81 (0.94) | 7.36, 7.44, 10.27 (6.84) |
+| verdict | 3.77, 3.98, 5.77 (0.00) | 0.37, 0.60, 6.29 (0.00) | 10.91, 10.98, 11.22 (1.00) | 3.19, 3.46, 7.79 (0.00) | - | 0.64, 0.83, 7.08 (0.00) | 6.81, 6.85, 6.85 (0.00) | - |
+| plan | 50.94, 51.01, 51.30 (0.00) | 0.37, 0.60, 6.29 (0.00) | 50.86, 50.88, 51.10 (1.00) | 50.19, 50.23, 50.26 (0.00) | 14.92, 15.17, 21.34 (0.00) | 0.64, 0.83, 7.08 (0.00) | 52.26, 52.33, 52.33 (0.00) | - |
+| storm acknowledged | 61.72, 62.06, 62.66 (60.00) | 60.82, 61.14, 63.19 (60.00) | 62.99, 63.33, 63.93 (60.00) | 61.00, 61.34, 61.60 (60.00) | - | 60.86, 61.26, 62.38 (60.00) | 61.55, 61.88, 62.13 (60.00) | 63.11, 63.44, 63.83 (60.00) |
+| restart | 50.92, 50.95, 51.20 (0.00) | 0.24, 0.34, 1.07 (0.00) | 50.81, 50.86, 51.03 (1.00) | 50.18, 50.25, 50.82 (0.00) | 15.39, 16.03, 22.63 (0.00) | 0.63, 1.09, 1.76 (0.00) | 52.23, 52.36, 52.46 (0.00) | - |
+| rejoin | 107.07, 107.09, 109.31 (50.00) | 56.71, 56.72, 62.01 (50.00) | 111.22, 111.24, 113.27 (51.00) | 108.91, 108.96, 113.37 (50.00) | 78.35, 78.38, 83.50 (50.00) | 58.04, 58.09, 59.18 (50.00) | 108.09, 108.21, 108.22 (50.00) | - |
+
+**Single requests, in ms**
+
+|  | Count | Typical | Slowest 1% | Worst |
+|---|---|---|---|---|
+| An urgent batch is acknowledged | 24,777 | 76 | 609 | 2,048 |
+| A bulk batch is acknowledged | 5,233,430 | 304 | 724 | 4,871 |
+| The simulator wakes a rank late by | 4,336,422 | 5 | 64 | 724 |
+| The simulator wakes an agent late by | 11,970,208 | 1 | 152 | 2,896 |
+| A packed rank begins a step late by, and makes up | 335,456 | 256 | 724 | 861 |
+| A step with no new view | 56 | 10,194 | 11,224 | 11,224 |
+
+**What ranks did in a step, in seconds**
+
+|  | No new view | host_crash | gpu_fatal | gpu_hang | nic_down | maintenance | rank_crash | switch_down | storage_wait |
+|---|---|---|---|---|---|---|---|---|---|
+| Computing | 8.574 | 8.745 | 8.133 | 8.389 | 8.506 | 7.877 | 8.016 | 8.571 | 8.326 |
+| Sending gradients | 0.222 | 0.266 | 0.221 | 0.272 | 0.301 | 0.214 | 0.225 | 0.456 | 0.227 |
+| Waiting for its own replica | 1.002 | 0.899 | 1.343 | 1.215 | 1.046 | 1.537 | 1.449 | 1.036 | 1.191 |
+| Waiting for twins' gradients | 0.196 | 0.254 | 0.205 | 0.190 | 0.333 | 0.261 | 0.394 | 1.430 | 0.109 |
+| Forming a group | 0.000 | 0.100 | 0.132 | 0.098 | 0.227 | 0.000 | 0.277 | 0.318 | 0.215 |
+| Waiting for the vote | 0.312 | 0.288 | 0.433 | 0.541 | 0.278 | 0.444 | 0.377 | 0.495 | 0.307 |
+| Other waits | 0.005 | 0.102 | 0.058 | 0.174 | 0.227 | 0.000 | 0.168 | 0.718 | 0.064 |
+
+**What machines did until 90% had stepped (and at other times)**
+
+| Machines of | Computing | In the kernel, mostly sending | Waiting for the disk | Stolen | Idle |
+|---|---|---|---|---|---|
+| Hosts | 29.7% (22.4%) | 12.6% (11.1%) | 0.1% (0.0%) | 11.4% (12.0%) | 46.1% (54.5%) |
+| Coordinators | 25.9% (24.7%) | 17.7% (16.9%) | 0.5% (0.4%) | 7.8% (8.3%) | 48.1% (49.6%) |
+
+**Cores that each machine's processes used**
+
+| Role | In faults | At other times | Most | Queued for a core, in faults | CPU s |
+|---|---|---|---|---|---|
+| agents | 2.05 | 1.60 | 4.67 | 0.90 | 22,994 |
+| checkpoint storage | 0.01 | 0.00 | 0.32 | 0.00 | 6 |
+| coordinator | 0.55 | 0.43 | 1.03 | 0.05 | 2,516 |
+| coordinator.0 | 0.12 | 0.11 | 0.89 | 0.04 | 627 |
+| coordinator.1 | 0.12 | 0.11 | 0.90 | 0.04 | 627 |
+| coordinator.2 | 0.12 | 0.11 | 0.93 | 0.04 | 628 |
+| coordinator.3 | 0.12 | 0.11 | 0.90 | 0.04 | 626 |
+| coordinator.4 | 0.17 | 0.16 | 0.99 | 0.07 | 911 |
+| coordinator.5 | 0.18 | 0.16 | 1.00 | 0.07 | 917 |
+| coordinator.6 | 0.18 | 0.16 | 1.00 | 0.07 | 922 |
+| coordinator.7 | 0.17 | 0.16 | 0.99 | 0.07 | 911 |
+| coordinator.8 | 0.49 | 0.52 | 1.16 | 0.01 | 2,851 |
+| harness | 0.03 | 0.02 | 0.44 | 0.02 | 540 |
+| ranks | 0.72 | 0.46 | 2.67 | 0.45 | 7,023 |
+
+**The last tenth of the hosts**
+
+| Phase | On the slowest tenth of the machines | Their machines' slowness | Their machines were busy (all were) | Of the loud hosts, among them |
+|---|---|---|---|---|
+| symptom | 25% | 1.04 | 78% (69%) | 12% |
+| view delivered | 19% | 1.04 | 79% (63%) | 10% |
+| regroup | 23% | 1.03 | 66% (58%) | 8% |
+| step committed | 21% | 1.03 | 70% (58%) | 11% |
+| storm acknowledged | 15% | 1.02 | 50% (45%) | 34% |
+| restart | 20% | 1.03 | 78% (60%) | 0% |
+| rejoin | 4% | 1.01 | 77% (54%) | 0% |
+
+The control plane keeps up here: a dead host is dropped after 1.05 s, and a view is at 90% of the hosts 0.4 s later. **The loss is missed all the same**, at 1.54 s against 0.3 s. Half of it is in steps with no new view, so it is lateness beyond what ranks make up. The first
+three faults cost 0.06 to 0.27 s, before any rejoin and before the storms had piled up. Hosts had half the machines of the earlier runs, which was too few: they were busy or robbed for half of the time. The last hosts are again those on a busy machine.
+
+### The same with a global batch
+
+This ran on `bc46e1a5`, on the same machines, which now lost 19% of their time. Every check held. It is **worse than the earlier run**, at 5.0 s in steps with a new view against 4.5 s, though virtual time says that the protocol got 0.1 s quicker. We take that for the machines,
+and have not proved it. Urgent batches fell from 195,767 to 56,538, and their typical wait from 2 s to 0.26 s, since the lost share is no longer reported as a stall.
+
+**Each kind's mean and worst, in seconds**
+
+| Kind | Named | Lost | Lateness taken off that | Lost in steps with a new view | Limit | Replica-steps dropped |
+|---|---|---|---|---|---|---|
+| host_crash (5) | 4.69, 5.94 | 5.89, 8.20 | 0.21, 0.21 | 4.96, 7.08 | 0.43, 0.83 | 0.00, 0.00 |
+| gpu_fatal (6) | 0.47, 0.84 | 6.32, 7.44 | 0.35, 1.04 | 5.33, 6.05 | 0.33, 0.33 | 0.00, 0.00 |
+| gpu_hang (4) | 11.15, 11.41 | 6.06, 6.96 | 0.21, 0.21 | 5.21, 5.71 | 0.33, 0.34 | 0.00, 0.00 |
+| nic_down (3) | 3.51, 3.71 | 5.09, 5.28 | 0.21, 0.21 | 4.25, 4.67 | 0.33, 0.33 | 0.00, 0.00 |
+| maintenance (3) | - | 1.67, 2.46 | 0.21, 0.21 | 0.81, 1.31 | 0.33, 0.33 | 0.00, 0.00 |
+| rank_crash (3) | 0.96, 1.20 | 5.95, 6.70 | 0.21, 0.21 | 5.18, 5.83 | 0.33, 0.33 | 0.00, 0.00 |
+| switch_down (1) | 7.08, 7.08 | 7.39, 7.39 | 0.21, 0.21 | 4.10, 4.10 | 0.33, 0.33 | 0.00, 0.00 |
+| storage_wait (2) | - | 4.68, 5.10 | 0.21, 0.21 | 4.07, 4.41 | 0.33, 0.33 | 0.00, 0.00 |
+| Dead GPUs, hosts and ports (17) | 2.33, 5.94 | 5.91, 8.20 | 0.26, 1.04 | 5.00, 7.08 | 0.36, 0.83 | 0.00, 0.00 |
+
+**Goodput**
+
+| What | Figure |
+|---|---|
+| A calm step | 10.080 s: plain 9.927, checks 0.073, vote 0.002, unexplained 0.069, repeats 0.000, saves 0.009 |
+| A fault's mean cost in time and batches, s | gpu_fatal 7.44, gpu_hang 6.48, host_crash 6.23, maintenance 1.67, nic_down 5.93, rank_crash 6.79, slow_link 3.56, storage_wait 5.52, switch_down 8.23 |
+| This run's own goodput | 84.73% |
+| At 5 faults an hour, of 6.11 s each | 97.64% |
+| The same without the calm step's unexplained part | 98.32% |
+| Kinds of the mix that those two leave out | slow_link, wrong_numbers |
+
+**Single requests, in ms**
+
+|  | Count | Typical | Slowest 1% | Worst |
+|---|---|---|---|---|
+| An urgent batch is acknowledged | 56,538 | 256 | 2,048 | 5,793 |
+| A bulk batch is acknowledged | 5,315,780 | 128 | 861 | 6,889 |
+| The simulator wakes a rank late by | 4,512,643 | 2 | 76 | 1,024 |
+| The simulator wakes an agent late by | 13,407,415 | 2 | 256 | 6,889 |
+| A packed rank begins a step late by, and makes up | 335,840 | 431 | 861 | 861 |
+| A step with no new view | 51 | 10,336 | 12,049 | 12,049 |
+
+**What ranks did in a step, in seconds**
+
+|  | No new view | host_crash | gpu_fatal | gpu_hang | nic_down | maintenance | rank_crash | switch_down | storage_wait |
+|---|---|---|---|---|---|---|---|---|---|
+| Computing | 8.028 | 7.855 | 7.911 | 8.178 | 8.263 | 7.738 | 7.827 | 8.272 | 8.429 |
+| Sending gradients | 0.168 | 0.178 | 0.159 | 0.221 | 0.176 | 0.137 | 0.138 | 0.162 | 0.146 |
+| Waiting for its own replica | 1.522 | 2.169 | 2.207 | 1.935 | 1.959 | 1.869 | 2.242 | 1.927 | 1.744 |
+| Waiting for twins' gradients | 0.221 | 3.628 | 3.231 | 3.369 | 3.034 | 0.719 | 3.594 | 3.274 | 2.979 |
+| Forming a group | 0.000 | 0.082 | 0.027 | 0.016 | 0.072 | 0.000 | 0.021 | 0.000 | 0.100 |
+| Waiting for the vote | 0.505 | 0.677 | 0.544 | 0.784 | 0.416 | 0.487 | 0.539 | 0.469 | 0.422 |
+| Other waits | 0.016 | 0.431 | 0.465 | 0.505 | 0.592 | 0.268 | 0.430 | 0.281 | 0.461 |
+
+### 30 faults at 131,072 ranks
+
+`benchmarks/largest_mix.toml` ran on main as of `c07c8943` with the harness of `bc46e1a5`, and 66 machines for hosts, so 249 ranks to a core. Every check held, and `sim merge` took 6.6 minutes on 3.7 GB. There were 18 sit-outs, one for each fault that needs one.
+
+**One verdict was false, and the checker did not see it.** Two seconds after a wait for storage ended, seven ranks of that host were named as stuck in a sum that the eighth had finished 0.0 s before, and the replica was replaced. `blame` lets a verdict name the host of any fault,
+and the scenario allows a plan for such a wait. The rule is mended, and has not run at this size since. A dead rack got two verdicts, 15 s apart. One dead host's provisional verdict was dismissed and made again. Four lone dead hosts or ports were each noted as a shared outage with sound neighbours. We traced none of those three.
+
+**Each kind's mean and worst, in seconds**
+
+| Kind | Named | Lost | Lateness taken off that | Lost in steps with a new view | Limit | Replica-steps dropped |
+|---|---|---|---|---|---|---|
+| host_crash (5) | 6.79, 10.19 | 1.05, 2.84 | 0.81, 0.81 | 0.67, 2.06 | 0.12, 0.12 | 0.00, 0.00 |
+| gpu_fatal (6) | 1.70, 2.68 | 4.09, 7.90 | 1.21, 3.23 | 2.38, 5.34 | 0.19, 0.56 | 0.00, 0.00 |
+| gpu_hang (4) | 15.70, 20.38 | 4.82, 7.35 | 0.81, 0.81 | 3.15, 4.88 | 0.14, 0.19 | 0.00, 0.00 |
+| nic_down (3) | 5.40, 5.72 | 1.55, 1.95 | 0.81, 0.81 | 0.59, 0.78 | 0.12, 0.12 | 0.00, 0.00 |
+| maintenance (3) | - | 1.30, 1.87 | 0.81, 0.81 | 0.39, 0.70 | 0.12, 0.12 | 0.00, 0.00 |
+| rank_crash (3) | 4.32, 5.77 | 3.63, 6.20 | 0.81, 0.81 | 2.82, 5.47 | 0.18, 0.30 | 0.00, 0.00 |
+| switch_down (1) | 10.01, 10.01 | 8.65, 8.65 | 0.81, 0.81 | 7.84, 7.84 | 0.12, 0.12 | 0.00, 0.00 |
+| storage_wait (2) | 61.94, 61.94 | 4.36, 6.46 | 0.81, 0.81 | 3.25, 5.03 | 0.18, 0.24 | 0.00, 0.00 |
+| Dead GPUs, hosts and ports (17) | 4.31, 10.19 | 2.67, 7.90 | 0.95, 3.23 | 1.64, 5.47 | 0.16, 0.56 | 0.00, 0.00 |
+
+**Goodput**
+
+| What | Figure |
+|---|---|
+| A calm step | 10.321 s: plain 9.927, checks 0.073, vote 0.002, unexplained 0.270, repeats 0.041, saves 0.009 |
+| A fault's mean cost in time and batches, s | gpu_fatal 5.36, gpu_hang 6.09, host_crash 1.39, maintenance 1.58, nic_down 1.56, rank_crash 4.48, slow_link 3.97, storage_wait 5.21, switch_down 8.66 |
+| This run's own goodput | 86.76% |
+| At 5 faults an hour, of 3.94 s each | 95.66% |
+| The same without the calm step's unexplained part | 98.22% |
+| Kinds of the mix that those two leave out | slow_link, wrong_numbers |
+
+**Seconds until half, 90% and all had finished (and the limit)**
+
+| Phase | host_crash (5) | gpu_fatal (6) | gpu_hang (4) | nic_down (3) | maintenance (3) | rank_crash (3) | switch_down (1) | storage_wait (2) |
+|---|---|---|---|---|---|---|---|---|
+| symptom | 1.95, 2.17, 7.94 (0.00) | 1.10, 1.34, 2.89 (0.00) | 3.42, 3.66, 9.89 (0.00) | 2.71, 2.92, 4.68 (0.00) | 16.68, 16.90, 22.38 (0.00) | 0.78, 1.03, 3.78 (0.00) | 6.99, 7.25, 8.23 (0.00) | 4.13, 4.37, 6.09 (0.00) |
+| detection | 1.59, 1.59, 6.59 (0.00) | 0.41, 0.41, 0.71 (0.00) | 2.39, 2.39, 8.30 (1.00) | 2.29, 2.29, 3.22 (0.00) | 16.30, 16.30, 18.39 (0.00) | 1.76, 1.76, 1.89 (0.00) | 6.47, 6.47, 6.47 (0.00) | 2.16, 2.16, 4.15 (1.00) |
+| sit-out | 2.01, 2.04, 8.05 (0.00) | 1.96, 2.56, 7.59 (0.00) | 3.67, 3.75, 9.04 (1.00) | 2.87, 3.80, 16.45 (0.00) | 17.18, 17.51, 22.30 (0.00) | 2.42, 3.25, 3.41 (0.00) | 7.10, 7.38, 7.38 (0.00) | 4.56, 4.60, 5.32 (1.00) |
+| view delivered | 2.00, 2.29, 9.49 (0.00) | 1.20, 1.56, 6.47 (0.00) | 3.50, 3.84, 12.12 (1.00) | 2.79, 3.14, 5.99 (0.00) | 16.72, 17.01, 23.56 (0.00) | 2.38, 2.72, 4.59 (0.00) | 7.04, 7.41, 9.63 (0.00) | 4.19, 4.60, 6.52 (1.00) |
+| regroup | 3.38, 3.55, 8.96 (0.70) | 2.64, 2.93, 16.68 (0.70) | 5.83, 6.01, 14.05 (1.70) | 4.35, 4.81, 5.74 (0.70) | 18.29, 18.38, 23.64 (0.70) | 3.71, 4.49, 7.62 (0.70) | 8.45, 8.92, 9.11 (0.70) | 5.98, 6.74, 8.90 (1.70) |
+| step committed | 4.40, 4.47, 9.85 (4.03) | 6.21, 6.29, 15.92 (5.07) | 7.89, 8.09, 13.34 (5.20) | 6.93, 7.05, 11.00 (5.78) | 26.51, 26.64, 32.18 (25.39) | 6.23, 6.55, 12.02 (4.38) | 9.57, 9.69, 9.93 (1.11) | 9.40, 9.65, 11.90 (5.75) |
+| verdict | 6.79, 7.76, 11.03 (0.00) | 1.96, 2.56, 7.59 (0.00) | 15.50, 16.22, 21.91 (1.00) | 5.99, 6.18, 16.45 (0.00) | - | 5.63, 6.24, 7.00 (0.00) | 10.17, 10.98, 10.98 (0.00) | 62.19, 63.28, 63.28 (1.00) |
+| plan | 52.94, 53.27, 58.63 (0.00) | 1.96, 2.56, 7.59 (0.00) | 51.71, 52.13, 53.51 (1.00) | 51.88, 52.31, 53.02 (0.00) | 19.27, 19.49, 23.09 (0.00) | 5.63, 6.24, 7.00 (0.00) | 61.04, 61.15, 61.15 (0.00) | 62.19, 63.28, 63.28 (1.00) |
+| storm acknowledged | 67.41, 69.14, 149.23 (60.00) | 63.80, 65.77, 115.93 (60.00) | 66.75, 69.73, 111.85 (60.00) | 65.88, 67.65, 159.81 (60.00) | - | 63.09, 64.92, 146.35 (60.00) | 68.73, 70.39, 71.69 (60.00) | 66.59, 68.61, 83.98 (60.00) |
+| restart | 52.56, 52.57, 58.09 (0.00) | 0.91, 0.96, 1.66 (0.00) | 51.35, 51.38, 52.40 (1.00) | 51.47, 51.49, 52.67 (0.00) | 18.98, 19.05, 22.74 (0.00) | 4.06, 4.09, 4.87 (0.00) | 60.80, 60.82, 60.86 (0.00) | 61.23, 61.27, 61.27 (1.00) |
+| rejoin | 89.66, 89.69, 97.63 (25.00) | 36.64, 36.67, 52.12 (25.00) | 88.50, 88.57, 105.37 (26.00) | 84.02, 84.08, 90.32 (25.00) | 53.32, 53.34, 58.67 (25.00) | 38.09, 38.24, 38.85 (25.00) | 101.91, 101.92, 101.94 (25.00) | 95.99, 96.03, 96.06 (26.00) |
+
+**Single requests, in ms**
+
+|  | Count | Typical | Slowest 1% | Worst |
+|---|---|---|---|---|
+| An urgent batch is acknowledged | 87,519 | 4,096 | 13,777 | 32,768 |
+| A bulk batch is acknowledged | 6,758,049 | 724 | 9,742 | 110,218 |
+| The simulator wakes a rank late by | 22,831,886 | 2 | 64 | 1,448 |
+| The simulator wakes an agent late by | 48,106,879 | 1 | 152 | 4,871 |
+| A packed rank begins a step late by, and makes up | 1,724,784 | 362 | 861 | 861 |
+| A step with no new view | 55 | 10,537 | 12,296 | 12,296 |
+
+**What ranks did in a step, in seconds**
+
+|  | No new view | host_crash | gpu_fatal | gpu_hang | nic_down | maintenance | rank_crash | switch_down | storage_wait |
+|---|---|---|---|---|---|---|---|---|---|
+| Computing | 8.392 | 8.285 | 7.968 | 8.058 | 8.014 | 8.291 | 7.999 | 8.493 | 8.347 |
+| Sending gradients | 0.184 | 0.258 | 0.245 | 0.303 | 0.196 | 0.196 | 0.274 | 0.352 | 0.301 |
+| Waiting for its own replica | 1.162 | 1.074 | 1.456 | 1.393 | 1.560 | 1.376 | 1.476 | 1.068 | 1.305 |
+| Waiting for twins' gradients | 0.473 | 0.444 | 1.256 | 0.878 | 0.623 | 0.484 | 0.870 | 6.347 | 0.897 |
+| Forming a group | 0.000 | 0.126 | 0.219 | 0.798 | 0.091 | 0.000 | 0.419 | 0.088 | 0.594 |
+| Waiting for the vote | 0.533 | 0.347 | 0.579 | 0.706 | 0.552 | 0.500 | 1.138 | 0.547 | 1.250 |
+| Other waits | 0.001 | 0.414 | 0.325 | 0.936 | 0.137 | 0.000 | 0.492 | 1.497 | 0.932 |
+
+**What machines did until 90% had stepped (and at other times)**
+
+| Machines of | Computing | In the kernel, mostly sending | Waiting for the disk | Stolen | Idle |
+|---|---|---|---|---|---|
+| Hosts | 26.2% (19.9%) | 10.4% (9.1%) | 0.1% (0.1%) | 12.7% (12.9%) | 50.6% (58.0%) |
+| Coordinators | 50.8% (50.2%) | 30.3% (29.6%) | 0.2% (0.2%) | 6.2% (6.0%) | 12.4% (14.0%) |
+
+**Cores that each machine's processes used**
+
+| Role | In faults | At other times | Most | Queued for a core, in faults | CPU s |
+|---|---|---|---|---|---|
+| agents | 1.51 | 1.24 | 3.57 | 0.75 | 101,622 |
+| checkpoint storage | 0.01 | 0.01 | 0.33 | 0.00 | 9 |
+| coordinator | 0.68 | 0.67 | 1.02 | 0.30 | 3,934 |
+| coordinator.0 | 0.47 | 0.46 | 0.87 | 0.26 | 2,732 |
+| coordinator.1 | 0.47 | 0.46 | 0.93 | 0.26 | 2,728 |
+| coordinator.2 | 0.48 | 0.46 | 0.88 | 0.26 | 2,739 |
+| coordinator.3 | 0.47 | 0.46 | 0.92 | 0.27 | 2,724 |
+| coordinator.4 | 0.24 | 0.24 | 0.96 | 0.35 | 1,381 |
+| coordinator.5 | 0.24 | 0.24 | 0.97 | 0.35 | 1,392 |
+| coordinator.6 | 0.24 | 0.24 | 0.94 | 0.35 | 1,384 |
+| coordinator.7 | 0.23 | 0.23 | 0.98 | 0.35 | 1,374 |
+| coordinator.8 | 0.70 | 0.68 | 1.01 | 0.02 | 4,005 |
+| harness | 0.04 | 0.03 | 0.70 | 0.02 | 2,909 |
+| ranks | 0.92 | 0.60 | 3.75 | 0.46 | 52,973 |
+
+**The last tenth of the hosts**
+
+| Phase | On the slowest tenth of the machines | Their machines' slowness | Their machines were busy (all were) | Of the loud hosts, among them |
+|---|---|---|---|---|
+| symptom | 22% | 1.07 | 74% (59%) | 13% |
+| view delivered | 27% | 1.08 | 75% (54%) | 23% |
+| regroup | 14% | 1.03 | 57% (52%) | 12% |
+| step committed | 17% | 1.04 | 62% (50%) | 11% |
+| storm acknowledged | 12% | 1.02 | 41% (40%) | 32% |
+| restart | 27% | 1.07 | 79% (56%) | 0% |
+| rejoin | 27% | 1.07 | 74% (52%) | 0% |
+
+**The coordinators' machines were busy, and the rest waited for them.** They were idle for 12% of the time, and the decider queued for a core 0.30 of the time that it ran 0.68. Fronts took 1.9 cores, gateways 1.0, the API and its indexer 0.7, and the machines' tunnels about 1.4.
+The sampled decider was a median of 3.2 s behind, 9 s at the ninth decile, and 23 s at worst. Its profile is flat: 23% for the fronts' pipes, 13% each for sit-outs, the rules and the disk's thread, and 11% each for repeats and decoding. A verdict's bundle is 0.25 to 1.7 MB, and goes through a slot.
+
+### What stands in the way now
+
+| Aim | Measured | What stands in the way |
+|---|---|---|
+| A dead host in 6 s and a hang in 15 s, at 131,072 ranks | 6.8 and 15.7 s; at worst 10.2 and 20.4 s. They were 13.7 and 24.0 s, and at worst 20 and 92 s | Eight cores for a coordinator, under storms that never end. No larger machine could be had. On one, the single deciding process would be next |
+| A loss of 0.5 s and 3 s | 2.67 and 7.9 s, after 0.27 s a step is taken off | That backlog, in detection; and a view's 0.7 s to reach 90% of the hosts |
+| 99% goodput | 95.7%, or 98.2% without the calm step's lateness | With no fault and no lateness it is 98.8%: checks take 0.73 points, patrols 0.41 and checkpoints 0.09. The first and last are older code's costs, since no GPU has timed the new. Faults take 0.55, and wrong numbers would take 0.15 more |
+
+A million ranks would have 250,000 heartbeats a second for each coordinator, which is 14 cores of fronts by these figures. But the deciding process would be full long before that. These runs took 453 core-hours.
