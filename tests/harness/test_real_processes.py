@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import time
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -36,7 +37,8 @@ def test_scenario_passes(tmp_path, name, packs):
     assert result.returncode == 0, result.stdout + result.stderr
     assert result.stdout.splitlines()[-1].startswith("ok: ")
     outcome = json.loads((out / "outcome.json").read_text())
-    assert outcome["rank_processes"] == (packs or 16 + 4 * ("standby" in name))
+    job = tomllib.loads((SCENARIOS / f"{name}.toml").read_text()).get("job", {})
+    assert outcome["rank_processes"] == (packs or 16 + 4 * job.get("standby", 0))
     assert ("packed" in result.stdout) == bool(packs)
     assert outcome["final"]["state_ok"]
     assert outcome["events"]["acknowledged"] > 0
