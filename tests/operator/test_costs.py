@@ -1,6 +1,7 @@
 """The cost that operators are shown, against what the harness saw the job lose."""
 
 import pytest
+from msgspec.structs import replace
 
 from firstfault import records
 from firstfault.report import goodput, incidents
@@ -279,3 +280,20 @@ def test_after_six_uneven_steps_it_is_wider_and_the_report_says_so():
     report, outcome = shown_and_seen(*CASES["hang"], seed=1, uneven=0.3)
     assert abs(report.lost_s - outcome.cost.lost_s) <= report.margin_s
     assert report.margin_s > 5 and report.brief.startswith("under ")
+
+
+def test_a_full_restart_costs_its_own_time_though_the_steps_before_it_went_unheard():
+    """The only step that had been timed was a slow first one."""
+    faults = (
+        fault("coord_crash", "c0", at_s=7, for_s=70),
+        fault("common_cause", "all", mode="raise", at_s=75),
+    )
+    job, history = ROOMY | {"coordinators": 1}, History()
+    observed = run(scene(*faults, job=job, timing=TIMING, duration_s=110))
+    for _, value in sorted({each.slot: each.value for each in observed.of(Chosen)}.items()):
+        entry = records.decode(value)
+        if (pace := entry.pace) and not pace.lineage:
+            entry = replace(entry, pace=replace(pace, step_s=4.0, samples=1))
+        history.apply(records.encode(entry))
+    assert history.scopes == {"full": 1}
+    assert goodput.report(history, None, history.rows[-1].wall_ns, None).lost_s >= 4

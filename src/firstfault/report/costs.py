@@ -81,6 +81,7 @@ class Costs:
         self.stalls: deque[Charge] = deque(maxlen=MAX_STALLS_KEPT)  # the latest with no verdict
         self._copying: set[int] = set()  # replicas that were last admitted at a boundary
         self.clocks_s: dict[str, float] = {}  # of the entry with which the disturbance began
+        self._restarted_ns = 0  # the first full plan since the latest stamp
         self._stepped_without: set[int] = set()  # absent replicas that have missed a step
 
     @property
@@ -138,6 +139,10 @@ class Costs:
                 charge.slow_host = ""
         if pace and (self._is_later(pace) or self._begins_afresh(pace)):
             self._pace = pace
+        if self._pace and self._pace.lineage == state.view.lineage:
+            self._restarted_ns = 0
+        elif (plan := records.plan_of(record)) and plan.scope == "full":
+            self._restarted_ns = self._restarted_ns or entry.wall_ns
         self._usual = pace if pace and pace.step_s else self._usual
         for charge in self.open:
             charge.settled = not (charge.replicas or charge.slow_host or self._pays(charge, pace))
@@ -210,7 +215,13 @@ class Costs:
             return
         gained, step_s = pace.step - last.step, self._usual_s(pace)
         stood_s = max(0.0, (pace.at_ns - last.at_ns) / 1e9 - pace.ran_s - pace.paused_s)
-        for charge in self._share(stood_s - gained * step_s, charges, pace.at_ns):
+        lost_s, view = stood_s - gained * step_s, self._state.view
+        if self._restarted_ns and pace.lineage == view.lineage and pace.step:
+            # Steps that nobody timed may have been quicker, but none was taken during the restart.
+            trained_s = (pace.step - (view.restore.step if view.restore else 0)) * step_s
+            down_s = (pace.at_ns - self._restarted_ns) / 1e9 - pace.paused_s
+            lost_s = max(lost_s, down_s - trained_s)
+        for charge in self._share(lost_s, charges, pace.at_ns):
             charge.steps += abs(gained)
             charge.margin_s = _margin_s(self._usual or pace, charge.steps)
         cover = job.standby
