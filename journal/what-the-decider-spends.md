@@ -78,8 +78,20 @@ full. For the rest it stamps a column of times, keeps the bytes, and moves late 
 | Option | Result |
 |---|---|
 | Fronts hold whole replicas, and sum each up | Not built. Swaps would move connections, and fronts would need the ledger's state. What is summed up is of a kind, and not of a replica |
-| Fronts keep presence, and tell only of the overdue | Not built. Any rule may want any host's latest counters, so the bytes must come anyway. With the times in one array, a repeat costs 1.3 µs, from 2 to 2.7 |
+| Fronts keep presence, and tell only of the overdue | Not built. Any rule may want any host's latest counters, so the bytes must come anyway. With the times in one array, a calm repeat costs 0.9 µs, from 1.5 |
 | Fronts sort by kind | Kept. In a small job of real agents through a hang, 80% of heartbeats were repeats, 11% changes of kind, and the rest mostly a few witnesses' |
+
+Cores at 16,384 hosts, in three alternating runs on an idle machine:
+
+| | `49d16993` | `94dc63f0` |
+|---|---|---|
+| A stall | 0.81 (0.81 to 0.84) | 0.15 (0.13 to 0.16) |
+| Of that, `status` | 0.57 | 0.014 |
+| Changes | 0.076 | 0.011 |
+| Looks | 0.034 | 0.003 |
+| Repeats | 0.054 | 0.047 |
+| The rules | 0.064 | 0.058 |
+| While calm | 0.14 | 0.07 (0.07 to 0.08) |
 
 At 65,536 hosts it now takes 0.31 core while calm, 0.41 for a dead host, 0.46 for a hang and 0.63 in the stall, in one run. The dead host is named after
 4.0 s and the hang after 10.0, as at 16,384. That benchmark has no queue and no sockets.
@@ -98,6 +110,11 @@ Twins' lulls are now gathered once for a host's eight shards, and witnesses, the
 showed one more loop. Two seconds into a wait, 2,048 hosts were asked to report. Their answers put the deciders behind just as a dead host was being
 found, and made bundles of up to 2.9 MB. No verdict that needs them comes before 50 s, so that ask now waits 2 s for each 2,048 hosts.
 
+**That did not end it.** In the next run, with all of this and a fault every three steps, deciders were still typically 2 to 8 s behind, and 23 at worst. Dead hosts
+were named after 5 to 10 s, and hangs after 13 to 20. Of its samples, 17% were heartbeats and reports taken one by one, 13% each the rules, the looks and the disk's
+threads, and 11% each repeats and decoding. The same repeats cost two to three times what they do here. No one part is left to remove, so that machine needs
+more cores or less on it. In that run a dead rack also got two verdicts, and notes paired dead hosts with sound neighbours. Neither was traced.
+
 **Wrong guesses.** We took heartbeats for the cost in a stall, and an operator's `status` was twice all the rest. And the first version made looks
 dearer, at 0.10 for 0.05, since they then decoded the heartbeats that hearing had spared.
 
@@ -106,6 +123,7 @@ dearer, at 0.10 for 0.05, since they then decoded the heartbeats that hearing ha
 A handshake took 4.3 ms at each end, and we had assumed 1. Most was the key exchange: these machines' OpenSSL is configured to prefer P-384.
 With X25519 it takes 1.3 ms, and with P-256 1.6. We did not pin a group. That would override a site's policy, and shut out the hybrid groups
 that newer releases of OpenSSL prefer. So 16,384 hosts cost the fronts 70 core-seconds here, and the gateways as much.
+With four fronts and cores to spare, `benchmarks/greeting.py` heard them all after 23 s (19 to 25, three runs), so **the aim of 10 s is missed**. The deciding process took half a core meanwhile.
 
 On machines, one restarted coordinator had heard nobody after 95 s. Its kernel answered in over 3 s, so each of 33,000 links gave up and tried afresh, which
 kept it so. A link's time-out now doubles, up to what makes 1,500 tries a second of them all.
