@@ -296,7 +296,7 @@ class Costs:
         plan, found = records.plan_of(record), []
         if isinstance(record, records.Ruling):
             found += self._charge_verdict(record, entry.wall_ns)
-        elif isinstance(record, records.SitOut | records.Withdraw):
+        elif isinstance(record, records.SitOut):  # a `Withdraw` is charged with its plan
             found += [self._open("sit_out", entry.wall_ns, [each]) for each in record.replicas]
         elif isinstance(record, records.Regroup):
             found.append(self._open("regroup", entry.wall_ns, []))
