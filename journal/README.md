@@ -197,6 +197,7 @@ These twenty decisions shape the product most.
 - [Second runs of the checks of numbers](second-runs-of-the-checks-of-numbers.md)
 - [Putting the simulator's checks back](strict-checks-again.md)
 - [Work that is kept only in history](work-that-is-kept-in-history.md)
+- [A second reading of changed checks, ended rows and deletions](a-second-reading.md)
 
 ## Runs at full size
 

@@ -44,3 +44,6 @@ We found no loss in slices, backups, rollbacks or the adapters' rotation. Two na
 | Light tests get two cores | Accepted. It is harsher, no test skips by its cores, and the simulator's tests, which pack by them, keep three |
 | Packed ranks make up lost time | Accepted, but it eases packed runs: [a calm step is nominal by construction](a-packs-turns.md) |
 | The simulated rank always reads by batch | It can be resized where a real script may be refused |
+
+After this reading, the integrator changed one assertion. `test_scenario_passes` expected a standby's four ranks only where a scenario's name had that word. It now
+reads the count from the scenario's file, and is as exact. Nobody else has read that.

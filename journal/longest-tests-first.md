@@ -48,3 +48,19 @@ them under 20 minutes.
 
 One run in a fresh clone, on an idle machine, took 36.4 minutes with about 550 more tests: 5.3 for the untimed tests, 27.8 for the one queue,
 and 2.0 for the oldest PyTorch. So the 25 minutes are missed, and what is left is the lanes' width.
+
+## Lanes by need
+
+`--record-durations` now also counts each test's CPU time, in a control group, since killed and orphaned processes escape `getrusage`. One run of the
+long real-time tests took 15,064 s of lanes and 20,484 s of CPU. That is 1.36 cores a test, so lanes of three are 55% idle, and not the 69% that one sample had shown.
+
+| Option | Share of lane time on two cores | The long tests' minutes, by arithmetic |
+|---|---|---|
+| Ten fixed lanes of three, as before | | 25.1 |
+| Each test takes three of the 32 cores as it starts | | 23.5 |
+| The same, and two cores for a test that averages under one | 18% | 22.2. **Chosen** |
+| Two cores under 1.5 | 46% | 19.9, if none grew longer. Their start-ups already fill three cores, and no limit may change |
+| The untimed tests at idle priority, beside the others | | Not tried. It would save about 6, but they share disks and caches with clusters that keep real time |
+
+We had guessed that two thirds of the time was light. It is not: most tests start four to six PyTorches, and those imports are the CPU. The simulator's tests keep
+three cores whatever they use, since it packs its processes by the cores that it has, and so fewer would change their workload.
