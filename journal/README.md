@@ -198,6 +198,7 @@ These twenty decisions shape the product most.
 - [Putting the simulator's checks back](strict-checks-again.md)
 - [Work that is kept only in history](work-that-is-kept-in-history.md)
 - [A second reading of changed checks, ended rows and deletions](a-second-reading.md)
+- [An outside test of slices, planned work and frameworks](an-outside-test-of-slices-and-planned-work.md)
 
 ## Runs at full size
 
