@@ -71,3 +71,9 @@ The first browser test against real coordinators found a blank page after a relo
 beside the page, and redraws it on first arrival. Until the first drawing, each attempt forgot that order, and
 when it arrived before the rest, its redraw cancelled the drawing in hand, for ever. The staged API had always
 lost that race. Orders are now kept by ledger and incident, and never forgotten.
+
+## Before any step has been timed
+
+A lone coordinator was down from step 14 to 76, and then all ranks were killed. `report` said "0 ms lost" and 100%, for 7.3 s with no step. It had timed no step, and took the
+configured one, which was many times the real one. The first mend charged a full restart at least its own time, less the steps since. Those few steps were still worth more than the restart
+at the configured time, so the tester's next run failed again. Now a period with no timed step gives a range, from that guess up to the whole period: "up to 17.9 s", and a goodput between 23% and 100%.

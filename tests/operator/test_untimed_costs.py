@@ -1,6 +1,5 @@
 """The cost of a restart in a job whose steps no coordinator has timed."""
 
-import pytest
 from msgspec.structs import replace
 
 from firstfault import records
@@ -8,11 +7,6 @@ from firstfault.report import goodput
 from tests.operator.test_costs import ROOMY, TIMING, Chosen, History, fault, run, scene
 
 
-class Uncharged(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=Uncharged, reason="it trusts the configured step time")
 def test_a_full_restart_costs_something_though_no_step_has_been_timed():
     """As on real processes: steps are far shorter than configured, and five pass before a stamp."""
     faults = (
@@ -32,5 +26,5 @@ def test_a_full_restart_costs_something_though_no_step_has_been_timed():
         history.apply(records.encode(entry))
     assert history.scopes == {"full": 1}
     report = goodput.report(history, None, history.rows[-1].wall_ns, None)
-    if report.lost_s + report.margin_s < 4:
-        raise Uncharged(report.brief)
+    assert report.lost_s + report.margin_s >= 4
+    assert report.brief.startswith("up to ") and report.goodput < 1

@@ -4,7 +4,8 @@ Each entry is stamped with a `Pace`: the latest step that its proposer had seen,
 applied, and how long a step usually takes. Two stamps in a row bound a period, and the time lost in
 it is its length less the usual time of the steps that it gained. A rollback repeats step numbers,
 so redone work counts. A script with no steps loses the period up to when it moved again, and
-whatever it redoes unseen. Steps vary, so each figure has a margin.
+whatever it redoes unseen. Steps vary, so each figure has a margin. Until a step has been timed, all
+of a period may have been lost, so its figure is a range.
 
 A *charge* opens with a verdict, a sit-out, a plan or a start with too few hosts, and is settled
 by the first step after its replicas train again. The charges that are open in a period share its
@@ -221,7 +222,11 @@ class Costs:
             trained_s = (pace.step - (view.restore.step if view.restore else 0)) * step_s
             down_s = (pace.at_ns - self._restarted_ns) / 1e9 - pace.paused_s
             lost_s = max(lost_s, down_s - trained_s)
-        for charge in self._share(lost_s, charges, pace.at_ns):
+        guessed_s = 0.0
+        if gained > 0 and not (self._usual or pace).step_s:  # so the steps' share is only a guess
+            lost_s, guessed_s = stood_s, stood_s - max(0.0, lost_s)
+        for charge in (payers := self._share(lost_s, charges, pace.at_ns)):
+            charge.unheard_s += guessed_s / len(payers)
             charge.steps += abs(gained)
             charge.margin_s = _margin_s(self._usual or pace, charge.steps)
         cover = job.standby
@@ -263,7 +268,7 @@ class Costs:
             overdue_s = self._overdue_s(latest, now_ns)
             unheard_s = min(overdue_s, pace.unheard_s) if pace else overdue_s
             for charge in (payers := self._share(overdue_s, charges, now_ns)):
-                charge.unheard_s = unheard_s / len(payers)
+                charge.unheard_s += unheard_s / len(payers)
 
     def _overdue_s(self, pace: Pace, now_ns: int) -> float:
         expected_s = self._usual_s(pace) if pace.step else 0.0

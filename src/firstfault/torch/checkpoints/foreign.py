@@ -31,7 +31,8 @@ from firstfault.torch.state.tracked import State
 
 METADATA = ".metadata"
 _STEP_KEYS = names.STEP, "global_step", "train_state.step"  # the last is torchtitan's
-_DATA = "firstfault-1-"  # begins the name of an export's subfolder, with the version of its keys
+FORMAT = 1  # of an export's keys
+_DATA = f"firstfault-{FORMAT}-"  # begins the name of an export's subfolder
 _SHAPE = "shape"  # of the replica that has exported it, if its ranks held different things
 
 
