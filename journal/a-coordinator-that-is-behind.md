@@ -85,6 +85,27 @@ lacked at each look of the first. The backlog explained 21 s. Three things made 
 
 The cluster's history was not kept, so that its 72 s were these three is likely, and not shown.
 
+## Three finds at 131,072 ranks
+
+That run's history is gone. So each cause is shown in virtual time, with the same records, and is only likely to be the run's own.
+
+**A lone dead host shared an outage with sound neighbours.** Any heartbeat that was 0.75 s overdue counted as a neighbour's dropping
+out, and so did both ends of any failed probe. One heartbeat held up for a second gave the false note. So did a neighbour that could
+not reach some other dead host. A neighbour's silence now counts only if its kernel is silent too, or if no more is shown of the host
+itself, as when a rack freezes. A failed probe counts only against its target, and for one that is heard, only if that prober cannot
+reach the host either. Left: a frozen host beside an agent that is 1.25 s late, and both ends of an unchanged script's stuck path.
+The run's false neighbours were all two places away, never one. We do not know why.
+
+**A dead host's verdict was dismissed, and made again.** A heartbeat is dated when it is read. A coordinator that was behind read the
+host's last one after a quicker peer's verdict, found no suspicion in what it had read, and took the host to be back. Counting calm in
+what has been read, above, was half of the fix. A return now needs a heartbeat that was taken after everything from before the
+verdict had been read. It showed in 3 of 36 runs with coordinators of unequal speed, and in none of 21 where they were all as slow.
+
+**A dead rack got two verdicts, and still can.** Failed probes come in reports, which can be read well before the heartbeats show a
+silence. So `unreachable_host` names early those of the rack that have been probed, and `silent_host` the rest later. Only a plan
+waits for company. With 20 s passes that end 23 s after the fault, three hosts were named 2 s before the fourth, and no verdict named
+the switch. Making an early verdict wait would delay every lone host's by the backlog, so we left it as an expected failure.
+
 ## A bundle of one moment
 
 The next run at 131,072 ranks named a sound host, with deciders 3 to 8 s behind. Its old report, of a wait, was in one bundle with a

@@ -30,6 +30,8 @@ By the figures above, either alone refuses that bundle. What is left needs all o
 
 The next run named a sound host once more. Our fix had left out peers on the waiter's own host, since one report is of one moment. But that moment fell between the first rank's finishing and the other seven's, 58.75 s into their wait, and the first rank's move is what causes the report. The rule should have waited for that rank to settle, but exempted one that is `ready`, as the peer in the first run was too. We had seen that exemption and left it. A ready rank must now have rested for the settle time, and a host's own ranks' pauses count. The simulator's checker missed it, since that host was also the storage fault's target.
 
+`blame` now lets a wait for storage answer for a `stuck` finding only if that names the waiting rank, and the wait had not ended two settle times earlier. A bound on time alone would have passed this verdict, which came 2 s after the end. With the bug planted again, a wait in a step's last pass gives the same false verdict in virtual time, if the host's other ranks get their messages 1.5 s late. The old checker passes that run, and the new one fails it.
+
 ## The test
 
 Our harness for late coordinators delays half the hosts alike, and ten placements of the fault under it did not show the bug. Delaying everything from the one waiter does, in one of four placements (`tests/virtual/test_old_reports.py`).

@@ -82,3 +82,28 @@ def test_a_fault_is_named_within_a_minute_by_coordinators_that_stay_far_behind(k
     verdicts = far_behind(kind, host)
     assert [each.hosts for each in verdicts] == [[host]]
     assert verdicts[0].after_s <= 60
+
+
+def dies_behind(kind, target, pass_s, until_s):
+    job = {"tp": 1, "pp": 4, "dp": 3, "spares": 4, "hosts_per_rack": 4, "coordinators": 3}
+    timing = real_timings.TIMING | {"step_s": 3.0, "resync_s": 15.0}
+    with behind(pass_s, from_s=5.0, until_s=until_s):
+        lost = fault(kind, target, at_s=43.0)
+        return outcome_of(scene(lost, job=job, timing=timing, duration_s=85)).verdicts
+
+
+@pytest.mark.parametrize(
+    ("host", "pass_s", "until_s"), [("h3", 30, 62), ("h3", 12, 999), ("h4", 12, 999)]
+)
+def test_a_dead_hosts_last_heartbeat_is_no_sign_of_its_return_though_it_is_read_late(
+    host, pass_s, until_s
+):
+    """One coordinator keeps up, and names it. The two others read that heartbeat afterwards."""
+    verdicts = dies_behind("host_crash", host, lambda c: 0.2 if c == "c2" else pass_s, until_s)
+    assert [(each.hosts, each.closed == "resumed") for each in verdicts] == [([host], False)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an early verdict awaits no company")
+def test_a_dead_rack_gets_one_verdict_though_probes_show_some_of_it_before_its_silence_is_read():
+    verdicts = dies_behind("switch_down", "rack1", 20, 66)
+    assert [each.hosts for each in verdicts] == [["h4", "h5", "h6", "h7"]]
