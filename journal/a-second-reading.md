@@ -47,3 +47,5 @@ We found no loss in slices, backups, rollbacks or the adapters' rotation. Two na
 
 After this reading, the integrator changed one assertion. `test_scenario_passes` expected a standby's four ranks only where a scenario's name had that word. It now
 reads the count from the scenario's file, and is as exact. Nobody else has read that.
+
+The integrator, who did not write it, read the later change to `blame`. A wait for storage now excuses only a part of what it did, so the check is only stricter.

@@ -282,16 +282,20 @@ def test_after_six_uneven_steps_it_is_wider_and_the_report_says_so():
     assert report.margin_s > 5 and report.brief.startswith("under ")
 
 
-def test_a_full_restart_costs_its_own_time_though_the_steps_before_it_went_unheard():
-    """The only step that had been timed was a slow first one."""
+def entries_of_a_restart_after_unheard_steps():
     faults = (
         fault("coord_crash", "c0", at_s=7, for_s=70),
         fault("common_cause", "all", mode="raise", at_s=75),
     )
-    job, history = ROOMY | {"coordinators": 1}, History()
-    observed = run(scene(*faults, job=job, timing=TIMING, duration_s=110))
-    for _, value in sorted({each.slot: each.value for each in observed.of(Chosen)}.items()):
-        entry = records.decode(value)
+    observed = run(scene(*faults, job=ROOMY | {"coordinators": 1}, timing=TIMING, duration_s=110))
+    values = {each.slot: each.value for each in observed.of(Chosen)}
+    return [records.decode(values[slot]) for slot in sorted(values)]
+
+
+def test_a_full_restart_costs_its_own_time_though_the_steps_before_it_went_unheard():
+    """The only step that had been timed was a slow first one."""
+    history = History()
+    for entry in entries_of_a_restart_after_unheard_steps():
         if (pace := entry.pace) and not pace.lineage:
             entry = replace(entry, pace=replace(pace, step_s=4.0, samples=1))
         history.apply(records.encode(entry))
