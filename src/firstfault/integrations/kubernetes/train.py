@@ -15,6 +15,7 @@ from pathlib import Path
 
 import structlog
 
+from firstfault import tasks
 from firstfault.agent.core.contract import METRIC_PREFIX
 from firstfault.agent.shell.follow import START, FileFollower
 from firstfault.agent.shell.host import HostAgent
@@ -114,15 +115,13 @@ def _print(log: Path, lines: list[str], epoch: int | None) -> None:
 def run_agent(config_path: Path) -> None:
     last_end = credentials_of(load_config(config_path)).parent / LAST_END
     probed = Address(os.environ["POD_IP"], read_settings(config_path).readiness_port)
-    tasks = []
 
     def on_start(agent: HostAgent, launcher: Subprocesses) -> None:
         with suppress(FileNotFoundError):
             how = last_end.read_text()
             agent.feed([f"Kubernetes reports that the last container ended as {how}"])
             last_end.unlink()
-        tasks.append(asyncio.create_task(_attend(agent, launcher, probed)))
-        tasks[0].add_done_callback(lambda task: task.cancelled() or task.result())
+        tasks.start(_attend(agent, launcher, probed))
 
     serve(config_path, os.environ["NODE_NAME"], False, (), on_start=on_start)
 
