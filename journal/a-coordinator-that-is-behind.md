@@ -106,6 +106,10 @@ silence. So `unreachable_host` names early those of the rack that have been prob
 waits for company. With 20 s passes that end 23 s after the fault, three hosts were named 2 s before the fourth, and no verdict named
 the switch. Making an early verdict wait would delay every lone host's by the backlog, so we left it as an expected failure.
 
+**The first two mends are taken back, and are in 201effc2.** With the first, `test_its_replica_sits_out_and_restarts_only_while_it_has_yet_to_start_a_rank`
+sees three sit-outs and plans where it allows two. We have not found why. The second did not cause that, but has not been through the tests of
+real processes. Their tests stay, as expected failures. The stricter `blame` stays too.
+
 ## A bundle of one moment
 
 The next run at 131,072 ranks named a sound host, with deciders 3 to 8 s behind. Its old report, of a wait, was in one bundle with a

@@ -809,7 +809,7 @@ and have not proved it. Urgent batches fell from 195,767 to 56,538, and their ty
 `benchmarks/largest_mix.toml` ran on main as of `c07c8943` with the harness of `bc46e1a5`, and 66 machines for hosts, so 249 ranks to a core. Every check held, and `sim merge` took 6.6 minutes on 3.7 GB. There were 18 sit-outs, one for each fault that needs one.
 
 **One verdict was false, and the checker did not see it.** Two seconds after a wait for storage ended, seven ranks of that host were named as stuck in a sum that the eighth had finished 0.0 s before, and the replica was replaced. `blame` then let a verdict name the host of any fault,
-and the scenario allows a plan for such a wait. The rule is mended, and has not run at this size since. A dead rack got two verdicts, 15 s apart. One dead host's provisional verdict was dismissed and made again. Four lone dead hosts or ports were each noted as a shared outage with sound neighbours. [All three are traced](a-coordinator-that-is-behind.md#three-finds-at-131072-ranks), and the last two mended.
+and the scenario allows a plan for such a wait. The rule is mended, and has not run at this size since. A dead rack got two verdicts, 15 s apart. One dead host's provisional verdict was dismissed and made again. Four lone dead hosts or ports were each noted as a shared outage with sound neighbours. [All three are traced](a-coordinator-that-is-behind.md#three-finds-at-131072-ranks), and are still open.
 
 **Each kind's mean and worst, in seconds**
 
@@ -925,3 +925,20 @@ The sampled decider was a median of 3.2 s behind, 9 s at the ninth decile, and 2
 | 99% goodput | 95.7%, or 98.2% without the calm step's lateness | With no fault and no lateness it is 98.8%: checks take 0.73 points, patrols 0.41 and checkpoints 0.09. The first and last are older code's costs, since no GPU has timed the new. Faults take 0.55, and wrong numbers would take 0.15 more |
 
 A million ranks would have 250,000 heartbeats a second for each coordinator, which is 14 cores of fronts by these figures. But the deciding process would be full long before that. These runs took 453 core-hours.
+
+## One machine, in turns with 0.3.0
+
+`scenarios/tessellate.toml` ran three times on each of d7f24419 and f59a3a64, in turns, on 32 cores. All six passed, with three plans, no innocent host and no event lost.
+
+| | 0.3.0 | f59a3a64 |
+|---|---|---|
+| The dead host is named, s | 48.6, 48.4, 48.4 | 8.3, 6.8, 4.6 |
+| The hang, s | 49.1, 48.8, 49.4 | 14.6, 10.9, 11.8 |
+| Survivors lost, s | 18.6, 19.2, 18.4 | 37.4, 25.1, 21.2 |
+| The calm step from which that is counted, s | 10.6 | 10.0 |
+| Steps trained | 36, 36, 37 | 37, 38, 38 |
+| CPU, s | 8,048, 8,321, 7,756 | 7,989, 7,900, 7,634 |
+| Time that the machine's cores waited for their host, s | 60, 42, 16 | 470, 248, 34 |
+
+The dead host missed its 6 s twice. The lost times cannot be compared, since packed ranks now make up a calm step's lateness, and 0.6 s more of each late step counts. The two
+slow runs are those whose cores waited most, which may be the cause.
