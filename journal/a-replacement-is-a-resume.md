@@ -99,3 +99,39 @@ one, seed 9205 of `--at-ends`, a lone survivor ran one forward pass twice, and w
 loaded, so many replacements came too late to rejoin before the job's end.
 
 Nothing here has run on a GPU.
+
+## The special cases in 0.4.0
+
+The manual gives what a user must know of this. These are the details behind it, as of 0.4.0.
+
+### Metrics and early stopping
+
+`job.share` takes numbers at any time, and the next `reduce()` puts their means into `step.shared`. Each mean is over the twins that shared it, so one replica can evaluate for all. A value from a replica that sat out is dropped if its twins have shared that metric meanwhile. Within a replica, every rank that reads a metric must share it.
+
+Any rank may call `job.stop()`. The next `reduce()` that counts is then the loop's last, in every replica. A `ReduceLROnPlateau` is never stepped for you, so step it with a shared metric. A replica that evaluates alone for long sits out, and catches up afterwards.
+
+All replicas may also leave at the same step by `break`, `return` or an exit with status 0. That discards an attempt that had not reached `reduce()`, except that `break` completes the block of a loop that is not manual. Only a process that ran a `break` or a `return` runs the lines after it. One that was away exits with status 0, or restarts if the job begins another loop. A full restart goes back to the checkpoint before the `break`.
+
+Each of these ends saves a checkpoint before the next line, and a rerun goes on in that loop, unless the job had trained a step of a later one. Nothing is saved after an error or any other exit, including a signal handler's. A replica is restarted if it exits while the others train on, or raises in the block after `reduce()`. A failure after the last step restarts the whole job. All ranks may call `sys.exit(0)` before their first loop.
+
+A `break` from `while step := job.begin(...)`, an `islice` and a caught exception show only at the phase's or the script's end. If the weights have changed by then, that checkpoint is not saved, so call `job.stop()` there.
+
+### Epochs and phases
+
+A script with several loops puts each in its own item of one `job.phases`. A new process skips the items that have ended.
+
+Call `track` before the first phase, and leave each phase at the same step in every replica. A new process runs the opening lines of the job's phase again, with `job.step` and `job.batches` as they first were there. What those lines do to shared state is undone, but other side effects repeat. A run that resumes from the checkpoint at a loop's end runs the lines after that loop once. If the script leaves that loop out, and so may have missed lines that change shared state, a restart goes back one checkpoint, and a rerun is refused. A replacement that starts between two loops waits in `track` until the job has begun the next. Give it every phase, also in a rerun. To number the phases, write `job.phases(enumerate(items))`.
+
+The lines after a loop may so run in a process that trained none of its steps. If it has a `step`, its `number` and `shared` are those of the loop's last. If they then raise, as `sum(losses) / len(losses)` does, a replacement starts again in the next loop, and a restarted job goes back one more checkpoint. A rerun restarts and leaves that phase out, if the earlier run's lines there changed no tracked state. Otherwise it fails, so write `if losses:`, or keep the sums in a tracked `Counts`.
+
+Work each total out from `job.step`, the phase's item or tracked state, since a new process has missed the lines of earlier phases. A variable that is set before `phases` and holds each total is refused at the second loop. If it carries nothing over, as in `self.end = job.step + 20`, name it in `track(ignore=[...])`. If a new process still asks for another total than the job's, it takes each from its twins, and with no twin it is refused at the next phase.
+
+In a rerun the script's total stands. Outside `phases`, and before a loop that the script had left early, a rerun's `job.step` is the checkpoint's. There too, `job.steps(job.step + 20)` only finishes a loop of 20 steps that has begun. After an operator's stop, `steps` and `phases` yield nothing more, and another call of `steps` raises `SystemExit(0)`.
+
+Between loops and after the last, a rank may stand still for a day. Once a twin has begun the next loop, the usual limits apply, so put a long evaluation by one replica in `job.long_section`. A `job.write` there may take 10 minutes.
+
+### Logs and exported files
+
+`dist.get_rank() == 0` is true in every replica, and replica 0 may be away. So log under `if job.leads:`, which is true in one replica at a time, and false in one that knows that it sits out. In a loop, the replica that has trained longest without a gap leads.
+
+To export, call `job.write(path, function)` in every replica. The leading replica calls `function` with an open binary file and puts the result in place atomically. The others wait for that, and if the writer dies or sits out, the next one writes. The call returns whether this rank wrote the file. A suspended or replaced writer never overwrites a later export. After an operator's stop no replica leads, unless finite weights could not be saved, so half an epoch is not exported under that epoch's name. A new process does not repeat a `write` that the job made on its way to its loop. A rerun says so, and writes that file only if it is gone, or if you pass `once=False`, as for a file of settings. In a replica of several ranks, each rank that calls `write` writes, so gather what it needs before that call.

@@ -68,3 +68,17 @@ A shadow is in every sum, so its own faults cost the others what any replica's d
 | That test's own model and check, on two new runs with a standby and kills, 300 steps | 3.7e-15 | 4.8e-15 | 5.5e-14 |
 
 So the order of additions alone gives such a gap, in just that place. The original runs were not kept, so it is not proven that theirs lay there too.
+
+## A shadow in 0.4.0
+
+The manual gives what a user must know of this. These are the details behind it, as of 0.4.0.
+
+### Checks
+
+A shadow's gradient is compared with the seated replica's. With up to 240 seats for each shadow, that saves the extra passes of patrols and checkpoints. It needs both to draw the same random numbers, as they do under a global batch, or after `torch.manual_seed(step.batch)`. If they do not, nothing is compared, nobody is blamed, and patrols run as usual.
+
+A difference holds one step for a test of three passes. A seated replica that loses it is treated as usual. A shadow that loses it holds no further step, and is named if it differs in its next six steps too. Where rounding could explain the difference, as on a GPU, the test takes five more passes.
+
+### A slow shadow
+
+A shadow takes part in each sum, so one that is slow or hangs holds up one step, by about 2 s. It then sits out, and is timed in *trials*: it copies the state, begins a step, and is dropped while the others compute. It stays once it keeps up, or a seat is vacant. Five slow trials name its host.

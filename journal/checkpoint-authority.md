@@ -104,3 +104,60 @@ each of its lines shows the gap. The fence on generations was also the wrong que
 only sat out is not replaced, and still overwrote a later export. Writers now have an order, leave a mark,
 and delete the drafts of earlier writers, so the late rename has no source. Marks beside the file would
 litter the user's folder, so they are in the checkpoint folder. If that is broken, a writer goes by its own view.
+
+## The folder in 0.4.0
+
+The manual gives what a user must know of this. These are the details behind it, as of 0.4.0.
+
+### What a job starts from
+
+- A run resumes from the latest complete checkpoint of the last run that trained in the folder. The number of replicas may differ. Another `--tp` or `--pp`, a model that does not fit, or a damaged file is refused.
+- With an empty folder, or `firstfault start --fresh`, it begins anew. Without `--fresh`, a job whose checkpoints have vanished is refused.
+- A full restart loads the checkpoint that its plan names, and never one that replaced ranks saved later. While a writer is silent, other agents look in the folder, and the plan waits for that up to `policy.join_timeout_s`. If no coordinator has heard the job since its `join`, they need `job.checkpoints`. After a reboot, a restart also loads a later checkpoint whose writers had all ended before the plan.
+- A checkpoint at a `break` lacks the script's variables, so a plan names the one before it. A new run does load it.
+- A second run on a live run's folder takes over after one step. The first fails at its next checkpoint or `job.write`.
+
+### How a restart is checked
+
+A restarted job repeats a gradient, and each replica gets back its global random state. If the first mean gradient is as before, the script must move the weights and set the rates alike, or it is refused. A rerun or a lone replica only logs a difference.
+
+### How it is saved and loaded
+
+Each seated replica saves one *slice* of 2 MiB or more, and hashes its neighbour's, so every byte was the same in two replicas. Training waits while a rank copies its slice to host memory that it keeps (the cost). It waits for the write only if the copies would take over half of the host's free memory. On loading, each replica reads a slice and gets the rest from its twins.
+
+At a stop or a loop's end, the lowest seated replica writes any slice that is late, or is not its own state's. It saves a whole checkpoint before a full restart, and if the state is small or the passes change weights.
+
+| If | Then |
+|---|---|
+| A slice's writer is lost | The job saves again a few steps later |
+| That happens twice, slices differ, or one cannot be written | It saves again, whole |
+| That fails, or training has made a value infinite or NaN | Training goes on, the sound checkpoints stay, and `status` reports it |
+| The final save fails | The script runs to its end, so it can save elsewhere. The job then fails |
+| A save or a load takes 10 minutes | It counts as a stall |
+| Hosts do not share the folder | The job fails by its third step. A spare that cannot see it is passed over |
+
+### What is deleted
+
+A run keeps its own last `keep_checkpoints`, or all with `None`, and deletes one only after the ledger has recorded a later one. Leave room for one more, and for at least 3. It also keeps one that a restart went back past, until the job has saved that far again. You may delete an earlier run's `step-*` folders once the next has started, but no other files.
+
+While the writer hears no coordinator, it also keeps two more checkpoints, or 15 minutes' worth, at each end of that outage, and after each of the last two that an agent has looked at.
+
+### The folder
+
+Each *lineage*, which is a job from one start of all its ranks to the next, has its own folder. Every file has a digest, and appears whole or not at all. Here 3 is a rank's place in its replica.
+
+```
+lineage-2/intent, choice, void   the checkpoint that it starts from
+lineage-2/claim                  it has trained, which fences earlier lineages
+lineage-2/step-20/shard-3        the state, or its index. With all of these, it is complete
+lineage-2/step-20/slices-3/
+lineage-2/step-20/by-*, seen     who wrote it, whether at a break, and that an agent has looked
+lineage-2/step-20/next-*         records of the next step, and twins' digests
+lineage-2/step-20/shared-*, late-*   what no step had yet taken up
+lineage-2/marks/                 what new processes must know
+lineage-2/parent/                hard links to what it started from
+lineage-2/views/                 these fence replaced writers
+exports/                         when the script's own files were written
+```
+
+Where listings lag, as on NFS, a new run may start from an earlier checkpoint than the latest. That has been tested only with a stand-in.

@@ -79,3 +79,60 @@ Left out are clock readings from within the opening, the phase's own item, numbe
 Our first version compared with the item by value, so a score of 0.0 in epoch 0 was left out.
 
 What remains is a number that only decides to go on, where the job would have stopped. The lines then change nothing, just as a `print` does. The log names the number.
+
+## The seal and streams in 0.4.0
+
+The manual gives what a user must know of this. These are the details behind it, as of 0.4.0.
+
+### Untracked state
+
+What the script holds as its loop begins is *sealed*, if it is one of these:
+
+- a tensor or an array of several elements, or a variable that comes to hold one;
+- a random generator, other than the global ones;
+- anything in a `torch.utils.data.Dataset`, and the order of a list of indices or files;
+- a setting of a stream's loader, such as `dataset.length`, or a variable that its code reads;
+- what a generator or an object that reads a stream holds, beside the latest item.
+
+| A sealed value changes | firstfault |
+|---|---|
+| In the job's first five steps, or a reader's in any loop's | Refuses the script, and prints the `ignore=[...]` to paste. Track the value, or ignore it if it may start afresh, as a reused buffer may |
+| Later, or only in the first step, as a cache does | Trains on, and logs the name. A new process that lacks the value is refused, after its twins have saved, unless twins have been seen to differ in it. You can add `ignore=` to the script while the job runs. To track the value, add it at the end of `track` and run the job again |
+
+A new process runs the lines after `track` on later weights, and a phase's opening lines too. So it is refused in the same way if those lines give it another copy of the weights than the job has, or if a phase opens with any other sealed value. The log names such a copy as its loop begins. Track it, or make it before `track`.
+
+So it is with a number that a phase's opening lines work out, such as a score, if the lines after its loop read it and then change tracked state or have a way out of the phases, such as a `break`. Keep it in a `Counts`. Otherwise the process says that it differs, and trains on.
+
+Other numbers, strings, tensors of one element and their containers, such as a list of losses, start afresh in a new process. The log lists those that change, once. Whatever `on_load` names is yours to renew.
+
+The seal looks at the script's variables, at its own modules and objects, and at the public attributes of a library's modules, data sets and objects that have a `state_dict`. It leaves out a variable that the loop binds first, or that every path sets again before it reads it, as with an evaluation's output. It does not see a hook or the environment. It looks at 20,000 objects, 256 items of a container, and all of a tensor up to 256 KiB. It knows a larger tensor by 4,096 elements and its version counter. It looks in the first steps, at each checkpoint, while a replica is away, and otherwise for 0.03% of the time. One look takes 2 ms beside a model of 2 layers, and 40 ms beside one of 80 (`benchmarks/seal.py`).
+
+### Streams
+
+A stream gives a replica endless passes over a loader of its own:
+
+```python
+sampler = DistributedSampler(dataset, job.replicas, job.replica)
+loader = StatefulDataLoader(dataset, batch_size=32, sampler=sampler, num_workers=4)
+batches = job.stream(loader, on_pass=sampler.set_epoch)
+job.track(model, optimizer, own=[batches])
+for step in job.steps(10_000):
+    with step:
+        loss_of(model, next(batches)).backward()
+```
+
+The stream calls `on_pass(n)` before pass `n`, from 0, and again wherever a new process opens that pass. Shuffle there or in the sampler, and pack or split items inside the loader. An error of the loader is raised by `next`, where you may catch it and read on. A loader's `in_order` is turned on, so a slow sample holds its replica up.
+
+It reads under random numbers of its own, which follow from the state of each global generator where the script's first step reads it or passes it by. A stream that is first read later follows any generator that was seeded just before that step. So ranks that seed `random` alike shuffle alike by it, and two streams shuffle apart. Replicas that shuffle the same data need different seeds.
+
+#### How a stream resumes
+
+A new process reads again up to its replica's place, and **goes on only if it gets the items that the job has trained on**. Otherwise it is refused before it trains on any. It starts from the loader's `state_dict` of four items back, or else from the start of the pass. If the loader carries something from pass to pass, it first reads the earlier passes. Each item that is read again may take the start-up time-out.
+
+All of the items' contents must be the same, with one exception for augmentation that cannot be repeated. If the loader stands as it did when the pass began, it is enough that the sampler's indices are the same, or without a sampler, the items' whole numbers and text.
+
+- A loader with a `state_dict` and no sampler is trusted with its latest state if no reading matches, since a curriculum may have changed its items. The stream warns of that.
+- Each worker looks at its copy of the data set as a pass begins, and after its first two batches. If reading has changed that, as with a cursor, a cache or a generator, other contents are accepted only once the passes that changed it have been read again. The stream warns of that.
+- A rerun with another number of replicas goes on only if the script does not read `job.replicas` before its loop, and each old replica's stream is as it was. A place that is kept outside a stream cannot be checked, so the script must then have read neither `WORLD_SIZE` nor, before `reduce()`, `job.replicas`.
+
+Where you mean the items to differ from before, or to be the same in every replica, write `job.stream(loader, checked=False)`.

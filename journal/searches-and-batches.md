@@ -417,3 +417,13 @@ that has passed for that long.
 438 `attribution` runs from 9100000, 9110000 and 9120000, and 231 of `everything` from 9200000, 9210000 and 9220000, named no
 innocent host. 9100119 gave a dead path a second verdict, which is fixed. 9200064 was late for a GPU that died as another host froze,
 and 9220116 for a majority that restarted together.
+
+## DDP beside torchft, on 0.2.0
+
+In the runs that the manual gives, DDP had these steps and peaks.
+
+| State for each rank | Step, s | Peak, GiB |
+|---|---|---|
+| 1.56 GB, 3 earlier runs | 1.74 (1.73–1.76) | 2.63 |
+| 5 GB | 3.26, 3.33 | 7.60 |
+| 1 MB | 0.057 | 0.30 |

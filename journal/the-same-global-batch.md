@@ -74,3 +74,13 @@ These are of the first version. `tests/pytorch/test_global_batches.py` holds tod
 | Trial, in float64 on real processes | Largest difference from plain PyTorch |
 |---|---|
 | 4 runs of 220 steps, with 8 kills and dozens of random pauses. `N` was 2, 5, 7 and 9, on 3 or 4 replicas, and one run had two ranks in each | 9e-16 |
+
+## The special cases in 0.4.0
+
+The manual gives what a user must know of this. These are the details behind it, as of 0.4.0.
+
+### Edits and buffers
+
+Once a script is seen to clear or edit a `.grad` within `step.work`, each batch begins with no gradient, which costs one more copy of the gradients. If the edit has already reached earlier batches, all replicas first run that step again. A write through `.data` is looked for in 256 elements of each gradient. All are looked at in a loop's first steps, every 100 steps, and whenever a fault has changed the replica's share.
+
+If the passes change buffers, as BatchNorm does, those end as under DDP, whoever is away. The batches that a replica has when none is away are its *home*: of `R` replicas, replica `r` has the step's batches `r`, `r + R` and so on. Each home is then computed whole and in order, from the step's opening buffers, and the lowest replica's home gives the buffers that stay. So the passes of such a model take twice as long while a replica is away.

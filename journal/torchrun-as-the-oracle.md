@@ -91,3 +91,34 @@ The first version still never ended with two ranks in a replica. The guess was a
 the wait for one was bounded at 65 s. That bound stays, but it was not the cause: a healing rank
 reports a view older than its own process, and the roster discards such reports. An exit is now read
 by generation alone.
+
+## The special cases in 0.4.0
+
+The manual gives what a user must know of this. These are the details behind it, as of 0.4.0.
+
+### Three ways to run
+
+Without `--config`, `run` starts its own coordinator and agents, and restarts them if they fail. That ends no rank. Its first line names a folder that holds the ranks' logs, the evidence, and a configuration file for `firstfault status -c`. If that folder is removed, the job goes on with no verdicts or restarts, and ends when a rank fails or all have finished.
+
+The commands of a job on several nodes find each other by their user, port and `--rdzv-id`. Node 0 gives each run its own ports and credentials, so no two jobs meet, and its restarts and time-outs hold for all nodes. A second node 0 is refused, and any other command whose place is taken waits for the next job. If a node's command is killed, another may take its place, and any ranks that it left, but only with `--elastic` or `--max-restarts`. The job fails 10 s after no other node has a rank left.
+
+With `--config`, the coordinators of a site must be running, and the host needs a reader token. The file gives the job's shape, time-outs and restarts, and its `job.elastic` must agree with `--elastic`. Each command finds its place by the machine's name, `--host` or `--node-rank`. A command serves one job: the one that is running, or else the next. A spare waits until it is given a place.
+
+### How a job ends
+
+A job ends when every rank's script has ended, and fails if any of them failed. After a failure, the other ranks get a few seconds to show whose fault it was, then SIGTERM, and SIGKILL after `--shutdown-timeout`. A restart runs every rank's script from its top, so pass `--max-restarts` only if the script resumes from its own checkpoint. firstfault never moves or deletes a script's files.
+
+| Exit status | When |
+|---|---|
+| 0 | Every rank exited with status 0, or an operator ran `firstfault stop` |
+| 1 | The job failed, could not start, or can make no progress, or its output could not be written. With `--config`, a job that may not restart waits for an operator instead |
+| 2 | The command line is wrong, or the script does not exist |
+| 128 + N | `run` received signal N |
+
+**Signals** that `--signals-to-handle` lists are passed to each rank's process group, and nothing is then blamed or restarted. Without `--config`, a signal to one node's command ends all nodes alike, unless that node has finished or holds no place. A further signal reaches the ranks as SIGTERM, but a second Ctrl-C kills them. For Slurm's `--signal=USR1@300`, pass `--signals-to-handle SIGTERM,SIGUSR1 --shutdown-timeout 280`.
+
+**A rank's children** are left running once the rank has exited, so a background upload outlives the job. With `--elastic`, a rank that fails or is replaced takes its process group with it.
+
+**Output** reaches standard output whole and in order, and `run` waits for a slow reader before it exits. After a signal it waits 10 s. Beyond 64 MiB, what the reader has yet to take is kept on the logs' disk. If that has only 1 GiB or a tenth left, ranks wait for the reader, as under torchrun, and no host is named for it. Colours are removed, and control characters other than tabs and line ends are escaped, in a file or a pipe too. The rank's log has the bytes unchanged, and is rotated to `.log.1` whenever it reaches `ulimit -f`. `os.fsync` of a rank's output syncs its log.
+
+**The `TCPStore`** on `MASTER_PORT` is served by the launcher. If that port is taken at the first start, the job fails at once, with no verdict. A restart moves on to another port. Rank 0 serves the store if the script chooses another port, or if firstfault's own Python has no PyTorch.
