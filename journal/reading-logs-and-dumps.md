@@ -196,3 +196,84 @@ a quarter slower on them too. A large job's time is in serial passes over its no
 profile. Joining each process's start-up notes removed a quarter of them; that and 16 workers were not
 timed apart. Half of a dump's time is the unpickler and a fifth is opening and reading the file, so
 one core is where it was.
+
+## The rules in 0.4.0
+
+The manual gives what a user must know of this. These are the details behind it, as of 0.4.0.
+
+### What to collect
+
+- **The job's output**, in one file or in one for each host or rank. The labels of `srun -l`, torchrun, mpirun, PALS, pdsh, `parallel --tag`, `grep`, journalctl, `kubectl logs --prefix`, stern, Ray, SkyPilot, TorchX and SageMaker are understood. So are the sections of `tail`, dshbak, `clush -b`, Ansible and `=== HOST ===`.
+- **A log service's export**, as a table with a header or as JSON, with one row on each line or all in one document. Up to 100 lines may come above the rows, and the latest row may come first. A row's time may have any zone or none, or be a Unix time. [These keys](../src/firstfault/analyze/read/wrappers.toml) give the message, the host and the time. A note reports rows that cannot be read, and an export with no known message.
+- **Kernel and monitor logs**, with the host's name in the path or on each line. Take them with `dmesg --time-format iso` or `journalctl -k -o short-iso`, whose dates name their zone.
+- **Flight Recorder dumps**, as pickles or JSON, with the rank at the end of the name, as in `trace_12`. A pickle cannot run code here.
+- **The output of `ncclras`**, as text or JSON, taken while the job hangs, and that of `kubectl get events` or `kubectl get pods`.
+- **The folder that `firstfault run` leaves.**
+
+Run jobs with `NCCL_DEBUG=INFO`, whose lines tie addresses and GPUs to ranks. With `TORCH_NCCL_ENABLE_TIMING=1`, dumps also show a GPU that never started an operation.
+
+Folders are searched recursively, and gzip is read. Empty, damaged, binary and UTF-16 files and archives are listed as skipped. Hidden files and test sets' answer keys (`expect.json`, `fault_injection.log`) are never opened.
+
+If the files cover several runs, only one is judged, and the report lists what it left out. That run is the last in a file, the highest `slurm-N.out`, an array's highest task (if a rank speaks in two, unless they are nodes that restarted together), the last job's folders under torchrun's `--log-dir` (if a rank speaks in two), or the last of torchrun's own starts that logged a step. If nodes differ in their highest `attempt_N`, each one's last is read. A log that ended before another of the same host began, such as that of `kubectl logs --previous`, is left out, unless the job's last steps were before that restart. In the agents' folders, so is each log from before the latest `job-*.began`. Without that file, it takes logged steps to leave out a rank that the last job lacks, and its host is a lead at most. Dumps count if they end within ten minutes of the median dump, or in the same operation as one that does.
+
+### Lines about other jobs
+
+kubectl's lists, slurmctld.log and Ray's notices cover other jobs too. The job's hosts are first made out from the other files, and each such line is then placed.
+
+| The line is about | It is |
+|---|---|
+| One of the job's hosts, or its Slurm job number | Evidence |
+| A pod that is named like the job's, while some rank may have no known host | Evidence |
+| A pod that has since been started with the rest of the job, or an evicted one that went on to time out | Left out |
+| Another host, when the job's own are all known | Left out |
+| A host that may or may not be the job's | A lead, which is quoted in the notes and convicts nobody |
+
+When every rank's host is known, a kernel log of a differently named machine is such a lead too. To tie a node's kernel log to a pod, name the file after the pod.
+
+### How files become a verdict
+
+The files become an evidence bundle and go through the live rules and verifier. In place of probes, these rules use the ranks' errors.
+
+| Rule | Whom it names |
+|---|---|
+| `silent_host` | A host whose logs all stop at the last step, and on which others timed out. A log may have been cut, so a peer must name the host, or two of its ranks' files must stop at that step, or only its dumps must be missing |
+| `unreachable_host`, `dead_path` | The host that several others failed to reach, or else both ends as ambiguous |
+| `lost_peer` | The host that several others lost first, if it noticed nothing itself |
+| `no_last_words` | The ranks that others waited on and that said nothing, if nothing else explains the failure |
+| `failed_together` | As ambiguous, a few hosts that ended by different errors of their own |
+| `unproven_record` | As candidates or leads, hosts whose errors cannot be tied to this failure |
+
+A host is named only for a fault of its own that it did not go on from, an error that names its rank, a rank that never arrived, or a silence that other evidence bears out. Otherwise it is a *candidate*. Hosts that are not seen to have waited join the candidates, and all become leads if that leaves no host out, or if the candidates waited like the rest.
+
+- **Order.** Timestamps never decide who failed first. Within one process, line order does, so an exception that follows a time-out is a victim's. An error is ignored if the job trained on after it, if its rank went on to wait like the rest, if it follows an order to stop, or if it names no rank and all its host's ranks ended in other ways.
+- **Errors on several hosts** convict none of them, however they are worded. A hardware record or a scheduler's report that every host has names nobody, and one that three or more have is ambiguous if they are most of the job. A GPU's memory error yields to a fault on another host. So does an exception that a dead host could cause, such as `EOFError` or a library's own. If nobody timed out, such an exception is ambiguous beside a host whose log just stops.
+- **The first to give up a wait** looks like a culprit, since the rest then lose it. So a host is a candidate at most if it exited without showing a fault, or if its exception, or any line between its last step and its end, tells of a time-out, a hang or a lost peer. So it is if its exception names another host's rank. Whatever the words, so it is if it stood still for over two of its steps and then raised, unless all other hosts were waiting by then or the error is one that only Python or the system raises, such as `KeyError`. With no dated step of its own, a `RuntimeError` or a script's own class that tells no cause is such an exception, unless all other hosts timed out. One that is raised within two steps is too, if another host was later than that.
+- **A failure to reach a host** names nobody if several hosts have that address. The host is a candidate at most if its name could not be looked up, if its accusers began only after the last step, or if it had itself lost a host that said nothing.
+- **"Not to blame"** lists only a host that is seen to have waited, and has no fault of its own.
+- **A SIGKILL** with no record of a lack of memory may be a monitor's. Its host is a candidate at most if it or another host had stood still for two steps and 15 s more, if another host never came, or if a monitor's line tells of a wait.
+- **Silence** counts only in a file that was read whole. If a rank's log is missing, empty, cut before the last step or only a launcher's last lines, and it left no dump, its host is a candidate at most. If the log could not be read, or Ray has folded the errors (set `RAY_DEDUP_LOGS=0`), nobody is named, and the verdict says which file.
+- **A kernel log** reaches back to boot, so a record counts by itself only if it names a rank's process. Otherwise it must be dated between the last step and a minute after the stall, or other evidence must point at its host. A program's own stamp outweighs a collector's. Hosts' clocks are first lined up by the last step, or by the wait that timed out. An undated record from the first five minutes of uptime is of the boot. If the host waited like the rest, a date that names no zone gives only a lead. So does an undated record above its own rank's time-out, unless a line shows that one run printed both.
+- **A record of an earlier boot** is left out, unless its date is the failure's or its host vanished. It is known by a later boot in its file, by a name such as `dmesg.0` or `previous-boot.log`, or as the firmware's report at boot.
+- **A shared file system** that a host had lost explains its hang or its I/O error. The host is then a lead.
+- **An unproven record**, such as an unknown Xid, is quoted in the notes, and is a lead if nothing else is.
+
+### What other programs say of a node
+
+These show `origin` at most.
+
+| Source | Line | Verdict |
+|---|---|---|
+| Slurm, ssh, Kubernetes | A launch failed on a node, or a pod was evicted | That host. Ambiguous, if ssh could not look up its name. Nobody, if the launch failed on most hosts |
+| pyxis, Apptainer, Slurm | The container or command did not start | That host, if another is seen to get further, and a lead if not. Nobody, if it failed on most hosts |
+| Slurm | It ended a job for a lost node | That host, even minutes after it fell silent |
+| torchrun | It was told to stop on a few hosts, and the rest lost them | Ambiguous |
+| Horovod, Ray Train | A rank never arrived | Its host. Ambiguous for several ranks. Nobody, if every host is missed |
+| NCCL, Gloo | A message had the wrong size | Ambiguous, since either end may be wrong |
+| NCCL | A host has fewer adapters, and the job never stepped | Ambiguous |
+| NCCL | The driver, multicast memory or IMEX does not work | That host, as for any error of its own |
+| NCCL | Mismatched versions | The hosts whose version differs from most hosts', by their reports or start-up lines. Failing that, the two hosts that a report names are candidates |
+| NCCL's RAS | A process is missing or dead | Its host, unless that host told of a wait. Ambiguous for several hosts, or at a time limit. If half the hosts or more are missing, those that answered are candidates |
+| NCCL's RAS | A rank has launched fewer operations | Ambiguous, since a running job's counts differ too |
+| Megatron | A rerun on the same GPU gave another result | That host. Ambiguous if its replica spans hosts, since any stage may have erred |
+| Megatron | A rerun gave the same result | A lead, since it may be the data |
+| Megatron | The next job's rerun on another GPU differs | The earlier job's host, if its log is among the files. Never the host that prints this |
