@@ -1,12 +1,13 @@
 """`pytest --lanes CORES` runs tests that keep real time side by side, each with that many cores.
 
 Each test takes cores of its own from the machine's, so its load cannot make another's cluster late.
-One that is short, or is known to keep less than a core busy, takes two.
+One that is known to do little work takes two, and one that would crowd its lane up to twice as many.
 Each worker also gets a network of its own where the user may make one. Elsewhere the workers share
 the machine's, which is safe since every test claims its ports.
 """
 
 import fcntl
+import math
 import os
 import shlex
 import subprocess
@@ -23,6 +24,8 @@ from tests.longest_first import CPU, DURATIONS, recorded
 
 NARROW = 2
 LIGHT = 1.0  # cores, on average
+BURST_S = 10  # of CPU time, which four PyTorches take as they start, however idle they are later
+HEADROOM = 1.75  # a lane's cores, over those that its test keeps busy on average
 # The simulator packs its processes by the cores that it has, and the scripts are written for three.
 WIDE = ("tests/harness/", "tests/bugs/", "tests/bench/", "tests/audit/")
 
@@ -51,13 +54,17 @@ def pytest_collection_modifyitems(items):
             item.add_marker("untimed")
 
 
-def is_light(item):
+def cores_for(item, usual):
     seconds, cpu = (recorded(file).get(item.nodeid) for file in (DURATIONS, CPU))
     if item.nodeid.startswith(WIDE):
-        return False
+        return usual
     if seconds is None:
-        return not starts_processes(item)
-    return cpu is not None and cpu < LIGHT * seconds
+        return usual if starts_processes(item) else min(NARROW, usual)
+    if cpu is None:
+        return usual
+    if cpu < min(LIGHT * seconds, BURST_S):
+        return min(NARROW, usual)
+    return min(max(usual, math.ceil(HEADROOM * cpu / seconds)), 2 * usual)
 
 
 class Lane:
@@ -106,10 +113,10 @@ def move_to(cores):
 class Driver:
     def __init__(self, folder, width):
         self.lane = Lane(folder, sorted(os.sched_getaffinity(0)))
-        self.width = min(width, len(self.lane.cores))
+        self.width = width
 
     def width_of(self, item):
-        return min(NARROW, self.width) if is_light(item) else self.width
+        return min(cores_for(item, self.width), len(self.lane.cores))
 
     @pytest.hookimpl(wrapper=True, tryfirst=True)
     def pytest_runtest_protocol(self, item, nextitem):

@@ -22,20 +22,25 @@ def test_no_core_is_in_two_lanes_and_a_wide_test_waits_for_enough(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("name", "marker", "seconds", "cpu", "is_light"),
+    ("name", "marker", "seconds", "cpu", "cores"),
     [
-        ("tests/run/a", "job", 20, 10, True),
-        ("tests/run/a", "job", 20, 30, False),
-        ("tests/run/a", "job", 20, None, False),
-        ("tests/run/a", "job", None, None, False),
-        ("tests/run/a", None, None, None, True),
-        ("tests/harness/a", "processes", 20, 1, False),
+        ("tests/run/a", "job", 20, 9, 2),
+        ("tests/run/a", "job", 80, 30, 3),
+        ("tests/run/a", "job", 20, 30, 3),
+        ("tests/run/a", "job", 20, 40, 4),
+        ("tests/run/a", "job", 62, 157, 5),
+        ("tests/run/a", "job", 20, 120, 6),
+        ("tests/run/a", "job", 20, None, 3),
+        ("tests/run/a", "job", None, None, 3),
+        ("tests/run/a", None, None, None, 2),
+        ("tests/harness/a", "processes", 20, 1, 3),
+        ("tests/harness/a", "processes", 20, 59, 3),
     ],
 )
-def test_only_a_test_known_to_be_light_gets_fewer_cores(
-    monkeypatch, name, marker, seconds, cpu, is_light
+def test_a_lane_is_as_wide_as_its_test_is_known_to_need(
+    monkeypatch, name, marker, seconds, cpu, cores
 ):
     known = {lanes.DURATIONS: {name: seconds}, lanes.CPU: {name: cpu}}
     monkeypatch.setattr(lanes, "recorded", known.get)
     item = SimpleNamespace(nodeid=name, get_closest_marker=lambda each: each == marker)
-    assert lanes.is_light(item) == is_light
+    assert lanes.cores_for(item, 3) == cores
