@@ -120,6 +120,9 @@ def test_the_console_does_not_depend_on_the_log(run, tmp_path, harm):
     shown = job.process.communicate(timeout=PATIENCE_S)[0].decode()
     assert shown.partition("first\n")[2] == "".join(f"{n}\n" for n in range(1, 2001))
     assert job.wait() == 0
+    if harm == "fill":  # the waiter stays until the log has taken what it holds
+        os.truncate(log, 0)
+        until(lambda: log.read_text().endswith("2000\n"))
 
 
 @pytest.mark.job
