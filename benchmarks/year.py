@@ -14,6 +14,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 import uvloop
@@ -116,18 +117,22 @@ async def soak(cluster: LocalCluster, incidents: int) -> None:
                 host.beat()
             await asyncio.sleep(BEAT_S)
 
-    def is_well(epoch: int) -> bool:
+    def is_whole(without: str = "") -> bool:
+        """A fault may take two plans, if the spares that the last ones freed are not ready yet."""
         return all(
-            (o := host.orders) and o.view.epoch == epoch and not o.unproven for host in hosts
+            (o := host.orders)
+            and not (o.unproven or o.view.parked or without in o.view.places(job))
+            for host in hosts
         )
 
     beating, roots = asyncio.create_task(beat()), []
+    await until(is_whole)
     for number in range(1, incidents + 1):
-        await until(lambda epoch=number - 1: is_well(epoch))  # type: ignore[misc]
         roots.append(root := draw.choice([host.name for host in hosts if host.duty]))
-        posted = models.Posted(str(number), root, (XID,))
+        # A released host that gets a line with no uptime again is diagnosed, with no incident.
+        posted = models.Posted(str(number), root, (f"[{time.monotonic():.6f}] {XID}",))
         await asyncio.to_thread(client._post, "/v1/events", posted, models.Acknowledged)
-        await until(lambda epoch=number: is_well(epoch))  # type: ignore[misc]
+        await until(partial(is_whole, without=root))
         await asyncio.to_thread(client.act, "release", hosts=(root,))
         if number % (incidents // SAMPLES) == 0:
             row = await asyncio.to_thread(sample, cluster, number, draw)
@@ -135,7 +140,8 @@ async def soak(cluster: LocalCluster, incidents: int) -> None:
                 print("".join(f"{name:>11}" for name in row))
             print("".join(f"{round(value, 2):>11g}" for value in row.values()), flush=True)
     beating.cancel()
-    if [row.hosts for row in client_of(cluster, "c2").incidents()] != [(root,) for root in roots]:
+    (restarted := client_of(cluster, "c2")).barrier()
+    if [row.hosts for row in restarted.incidents()] != [(root,) for root in roots]:
         sys.exit("the verdicts are not those of the faults")
 
 
