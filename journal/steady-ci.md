@@ -39,3 +39,18 @@ had idle priority and the main thread kept the interpreter's lock. With `destroy
 FastAPI 0.173 came out between two runs of the suite, and warns of `docs_url=None`. `bench ingest` takes any line in a coordinator's log that it does not know for a
 complaint, so its test failed in a fresh clone and passed everywhere else. The new `docs=` argument does not exist in older releases. With `openapi_url=None`, neither
 0.172 nor 0.173 serves those pages or warns, so the API now has its own route for the schema.
+
+## Three failures in one run, on the way to 0.4.0
+
+All three had passed on the same commit elsewhere.
+
+| Failure | Cause |
+|---|---|
+| A job was restarted before its first step | [A bug in the rules](bugs/verdicts/a-start-up-was-held-to-the-time-out.md) |
+| `run` never said that its ledger was removed | A bug in `run`. It took hold of the data folder at its first look after the coordinator had made it, and looked twice a second. A folder that came and went between two looks was never missed. `run` now makes the folder itself |
+| `benchmarks/year.py` asked for incident 10 of 9 | The benchmark drew its hosts at random, and posted the same undated Xid for each. Since 0.4.0 a released host that gets such a line again is diagnosed, with no incident. The line now has an uptime |
+
+The first guess for the benchmark was a read from a coordinator that lagged, which was wrong. With the uptime it still failed at 60 incidents: it
+took one plan for each fault, but a fault that comes before the freed spares are ready takes two. It now waits until the host has left. Without the
+uptime it then failed at incident 20 with CI's very words, and with it ran through 200. So the full benchmark had been broken for as long as the rule
+had stood, and its smoke test of ten incidents only seldom drew a host twice.

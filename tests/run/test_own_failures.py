@@ -11,7 +11,10 @@ import psutil
 import pytest
 
 from firstfault.agent.shell import store_server
+from firstfault.cli.run import local
 from firstfault.cli.run.local import free_ports
+from firstfault.config.cluster import load_config
+from firstfault.config.writing import dump_toml
 from tests.run.conftest import PATIENCE_S, needs_torch, script, until
 
 pytestmark = pytest.mark.job
@@ -103,6 +106,17 @@ def test_a_job_whose_ledger_is_removed_still_ends(run, tmp_path):
     until(lambda: job.told("the run's folder was removed"))
     (tmp_path / "train.py.enough").touch()
     assert job.wait() == 0
+
+
+def test_a_ledger_that_is_removed_before_the_first_look_at_it_is_missed(tmp_path):
+    job = {"ranks_per_host": 1, "hosts": ["h0"], "spares": []}
+    (config := tmp_path / "firstfault.toml").write_text(dump_toml(local.tables(job, None, {})))
+    data = load_config(config).coordinator(local.COORDINATOR).data
+    with local.coordinator(config, tmp_path / "coordinator.log") as own:
+        until((data / "ledger.log").exists)
+        data.rename(tmp_path / "gone")
+        shutil.rmtree(tmp_path / "gone")
+        assert own.has_lost_its_folder
 
 
 def test_an_agent_that_cannot_start_again_ends_no_rank(run, tmp_path):

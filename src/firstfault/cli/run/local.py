@@ -23,7 +23,7 @@ import psutil
 from firstfault.agent.shell.rendezvous import ephemeral_ports
 from firstfault.config.cluster import load_config
 from firstfault.job.view import MASTER_PORTS
-from firstfault.store.disk import open_private
+from firstfault.store.disk import make_folder, open_private
 from firstfault.wire.credentials import write_credentials
 
 COORDINATOR = "coordinator"
@@ -64,17 +64,15 @@ class Coordinator:
 
     def __init__(self, config_path: Path, log_path: Path) -> None:
         self._config_path, self._log_path = config_path, log_path
-        self._data_path = load_config(config_path).coordinator(COORDINATOR).data
-        self._data: int | None = None  # kept open, so that a new one in its place shows
+        make_folder(data := load_config(config_path).coordinator(COORDINATOR).data)
+        self._data = os.open(data, os.O_PATH)  # kept open, so that a new one in its place shows
         self.start()
 
     @property
     def has_lost_its_folder(self) -> bool:
         """Its ledger and credentials were there, so no new one could take up the job."""
-        with suppress(OSError):
-            self._data = self._data or os.open(self._data_path, os.O_PATH)
         try:
-            is_removed = self._data is not None and not os.fstat(self._data).st_nlink
+            is_removed = not os.fstat(self._data).st_nlink
         except OSError as error:
             is_removed = error.errno == errno.ESTALE
         return is_removed or not os.path.exists(self._config_path)
