@@ -75,3 +75,69 @@ a closing that can be overwritten.
 It also found two faults in this change itself, both where a plan overtakes a held verdict. A host that
 one held verdict excused escaped another's fatal record, and so did a host that had been released after
 an older verdict. Being spared was a property of a host, and is now one of a host in a verdict.
+
+## The rules in 0.4.0
+
+The [manual](../docs/pool.md) gives what a user needs. These are the details that it leaves out.
+
+### States
+
+`state` in `firstfault hosts --json` is one of these. `pool/lifecycle.py` has every move between them.
+
+| State | The host | It leaves that state when |
+|---|---|---|
+| `spare` | Is idle, with nothing against it | A plan gives it a place |
+| `reserved` | Has a place, in which its ranks have yet to train | Its replica trains |
+| `active` | Trains | It loses its place, or its replica restarts |
+| `fenced` | Was an origin, and gets no place | Its tests begin, or its absence ends |
+| `diagnosing` | Runs tests | They end |
+| `probation` | Has returned to the pool, and is used last | A plan takes it, or `strike_age_s` (a week) passes |
+| `quarantined` | Is out of service | An operator releases it |
+| `retired` | Belongs to an earlier job, or was removed | A job lists it, or it is added |
+
+### Standings
+
+A sound host's standing is `holding`, `spare` or `retired`. Any other follows from the gravest of the reasons against it. `firstfault why HOST` lists those, and `firstfault release` removes them all.
+
+| Reason | Standing | It goes by itself when |
+|---|---|---|
+| A verdict that claims `fault`, even if its plan is held, or a fatal record, whether or not the job lists the host | `quarantined` | Never |
+| A fatal record under `observe_only` | Unchanged, but later jobs give it no place | Never |
+| A failed diagnosis | `quarantined` | Never |
+| A second origin within a week, or `max_strikes` strikes | `quarantined` | One of them turns out to be the job's error |
+| An operator's eviction | `evicted` | Never |
+| Any other origin, such as a hang, a mismatch or slowness, or an ambiguous verdict | `suspect` | It passes a diagnosis |
+| A fatal line that cannot be dated | `suspect` | It passes a diagnosis |
+| It was silent, unplugged or rebooted | `absent` | It passes its health check, and answers the probe of a host that trains. It is then tested as a spare |
+| A strike, for a process that failed | Unchanged. It is tested if it lost its place | It is older than `strike_age_s`, or turns out to be the job's error |
+| A noted record | It keeps its place until its replica restarts, and is quarantined when the job ends | Never |
+
+**Drains.** A host that is quarantined for a second hang or for strikes is drained only once the job has got past that point, since the error may follow the job. That is when its replica trains again and none sits out, or after a full restart at the next checkpoint, and at the latest when the job ends.
+
+**The breaker** trips once 2% of the job's hosts, and at least four, have been quarantined within an hour. Further hosts are `held`. They are swapped as usual and stay out until released, but they are not drained.
+
+**Health checks.** An idle host that fails `agent.health_check` gets no place. `status`, `hosts` and `why` say so, with the last line that the check printed. A check that cannot be run has failed, and a pass counts only for `health_interval_s` plus `health_timeout_s`.
+
+**Releases.** A release covers the fatal lines that the host's agent has read by the time it hears of it. If no fatal record was known at the release, one that the running agent has read meanwhile still counts. A host's fatal record outlasts its ledger, and is told to the next.
+
+#### Evidence that cannot be dated
+
+A fatal line convicts if the agent sees it arrive, or if its place in the log or its date puts it after any repair. Otherwise a broken host and a repaired one can leave the same log. Such a host is a suspect until it passes a diagnosis. If it trains, it first leaves the job as an evicted host does. Where no plan can be made, it trains on, and `status` says why.
+
+| The case | What is not known |
+|---|---|
+| A line was logged while no agent ran, and the host has rebooted. It has no date, or one whose zone is unknown | Whether a repair came after it |
+| A line was logged while the agent was down or cut off, and the host was released meanwhile. So too for any idle host whose agent was away at its release | Which came first |
+| A new agent of a released host finds a gauge that already shows a fault | The same |
+| A monitor posts an undated line again after a release | Whether it is a second fault. A line that keeps coming fences its host once a week |
+
+A gap in a host's log, as when a file was rotated away unread or the kernel's buffer overran, may have held a fatal line. The host is tested when it is next idle, and stays in service meanwhile.
+
+#### A second origin
+
+Tests miss some broken hosts, so a pass gives probation and not innocence. Trouble that begins at the same host again within a week quarantines it.
+
+- An origin counts only if it cost a restart, and not if a switch or a dead path explains it.
+- An outage does not count if another host went away with it, however far apart they come back.
+- Four sit-outs in a row make a host flaky, and then count towards no other verdict. The count begins again whenever a neighbour drops out with it, as behind a flapping switch. `history` then shows a `shared outage`. A neighbour is one of the two next hosts on either side, in the job's list or in the host's replica.
+- An ambiguous verdict does not count, since the trouble may have been another suspect's.

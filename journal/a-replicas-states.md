@@ -71,3 +71,25 @@ else can start its ranks, so that is now a stated limit.
 `policy.max_hold_s` applies only to hosts that are themselves away, and not to a dead path, whose ends both run. It
 counts from the loss, so with a 600 s time-out an unchanged script restarts after 120 s in place of 600 s. An outage
 of one host that would have ended after 130 s now costs a restart.
+
+## The rules in 0.4.0
+
+The [manual](../docs/recovery.md) gives what a user needs. These are the details that it leaves out.
+
+Only a record moves a replica, so a host's silence changes no state by itself. Standbys have the same states, and count toward `min_replicas`.
+
+| State | The replica | It moves on |
+|---|---|---|
+| `loading` | Has started with all the others, from the checkpoint | To `training` at its first step |
+| `starting` | Has been restarted by itself, and is out of the view | To `joining` once all its ranks are ready |
+| `joining` | Is admitted, and has yet to take a step | To `training` at that step |
+| `training` | Holds the job's state | To `finished` once all its scripts have ended |
+| `out` | Sits out, with its processes left running. `loading`, `joining`, `training` and `returning` all lead here | To `returning` once all its ranks are ready |
+| `returning` | Is admitted after it sat out | To `training` at its next step |
+| `parked` | Has no processes, for want of a host | By a plan, once a spare is ready |
+| `stopped` | Has none, since another try cannot help | To `parked` at `firstfault resume` |
+| `finished` | Has run its script to the end | Only by a plan |
+
+A plan takes a replica from any state to `starting`, `parked` or `stopped`, or to `loading` if it restarts the whole job. `status` shows `starting` as healing.
+
+A host whose scripts have finished is recorded at once, and may be switched off while the lead replica evaluates or exports.

@@ -41,3 +41,11 @@ beforehand. The last covers everybody else, and only while look-ups fail.
 ## Not done
 
 `MASTER_ADDR` stays a name [unless the servers fail](bugs/agent/a-restart-waited-for-the-name-servers.md). PyTorch's store retries a name until it resolves, but would retry a stale address for ever.
+
+## The rules in 0.4.0
+
+The [manual](../docs/hosts.md) gives what a user needs. These are the details that it leaves out.
+
+A process keeps each address that it has looked up, and refreshes it in the background every 5 s while it is in use. A failed look-up changes nothing. A name is forgotten only after the name servers have denied it for 15 minutes.
+
+An agent looks up the hosts of its replica and its twins as soon as it has a place, and hands the addresses to its ranks. All agents together ask for at most 2,000 names a second. Each also tells the coordinators its own address, and they pass it to any host that cannot look it up. So replicas regroup, spares join and dead hosts are named while the name servers are down. An unchanged script gets `MASTER_ADDR` by name, as from torchrun. If the servers fail, or say nothing for 3 s, `init_process_group` uses the kept address.

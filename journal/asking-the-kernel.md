@@ -85,3 +85,61 @@ These count each `if`, `while`, conditional expression, `and` and `or`.
 | Probes (`probes.py`, `datagrams.py`) | 96 | 96 | 11, as before |
 
 So the agent has no fewer conditions. It reads more, and its worst function can now be read.
+
+## The rules in 0.4.0
+
+The [manual](../docs/hosts.md) gives what a user needs. These are the details that it leaves out.
+
+### What a still rank waits on
+
+When a rank has stalled outside any operation, or has been still there for 5 s, its agent looks at its main thread about once a second, and reports `blocked_on` with the path or key. That can clear a host, and never convicts one. Once such a wait has ended, the rank gets the stall limit again.
+
+| `blocked_on` | Seen as |
+|---|---|
+| `file` | A system call on a file, folder or pipe, such as `read`, `open`, `flock` or `fsync`; a wait for a page of a mapped file, which has no path; or the script's own wait on one TCP connection, with the server's address. A wait for a future of `concurrent.futures` counts if every busy worker waits so |
+| `store` | A call of `get` or `wait` on a `torch.distributed` store, which the rank itself publishes |
+| `loader` | A wait for a `DataLoader`'s workers. If one of them is blocked on a file, that is the path |
+| `thread` | Any other wait in `threading` or `queue`, a wait for a child process, or a read of a pipe that no other process holds, as after a child's death |
+| `device` | A system call on a GPU's or RDMA adapter's device, or a call in `torch.cuda` |
+| `unknown` | Anything else: computing, a sleep or a bare lock |
+
+From the third look, the agent also reports that a rank `spins`, if its main thread is running at two looks in three, or `polls`, if it keeps waking and is seldom running. An event loop counts as polling, and so does joining a thread, unless the script trains in a thread.
+
+If a stalled rank waits for a path, its agent and three others `stat` and `statvfs` it every second. In a start-up, only its own does.
+
+The agent reads `/proc/PID/syscall`, on x86-64 and AArch64, and the Python stack with py-spy. Linux allows both to a rank's ancestors and to root. So an agent that adopted its ranks sees only `store`, and waits for pages, pipes, locks, NFS and FUSE with no path, unless it runs as root or `kernel.yama.ptrace_scope` is 0.
+
+A new or woken agent, or a stand-in, gets up to 5 s for its first look at a rank that was still already, and no hang is named meanwhile. The last report of an agent that has died still excuses its rank.
+
+A rank is *dormant* if its main thread has not run for 40 s, in the script's own code, while it waits on `unknown`, and for no child, and its other threads and children use under 5% of a core. Declare a `long_section` for a sleep that long.
+
+### How long a rank has been still
+
+| Meanwhile | The count |
+|---|---|
+| The whole host was paused | Leaves that time out |
+| Only the agent was paused | Runs on, if the rank had been still for 5 s |
+| A signal or a profiler stops a rank in an allowance or a wait | Starts from the stop. Once the rank runs again, its wait counts on from where it was |
+
+### Ports and connections
+
+Once a second, or less often if that would take over 5% of a core, the agent reads each adapter's counters in `/sys/class/net` and `/sys/class/infiniband`. The kernel's log says when a port goes down, and the counters say whether that matters.
+
+| The port has carried, since the host first had ranks | While it is down |
+|---|---|
+| More than 64 KiB and 1 KiB a second | It counts until the ranks go on without it, as over a bond. It counts again whenever a rank stalls in a group that has not been used since |
+| Less, though the ranks have trained with other hosts | It never counts |
+| Less, and they have yet to; or its counters cannot be read | It counts until the ranks go on without it |
+
+A host with a port that counts is no ready spare. A port whose only traffic is a few bytes in a rare operation looks unused. The RDMA counters have been tested only against a copy of their files' layout.
+
+The agent also reads the kernel's state of each TCP connection to another host of the job. It reports a peer from which nothing has been acknowledged since a retransmission, and a peer or RDMA port to which 2% of the last 10 s of packets were sent again. A peer that merely does not read is neither.
+
+### Probes
+
+| Probe | Answered by | Sent |
+|---|---|---|
+| A UDP ping | The agent, or its stand-in | When a coordinator asks. Also unasked, to the next three hosts that a stalled rank waits with, so that a cut is on record even if it hid the coordinators too |
+| A TCP connection | The kernel | When a coordinator asks, and after a ping that had no answer |
+
+A host is silent once three pings have had no answer within the probe time-out. Time for which the prober itself was late does not count. Nor does a ping to a host whose kernel answers, since its agent may only be short of CPU, unless the coordinators miss that agent too.

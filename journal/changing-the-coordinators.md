@@ -78,3 +78,15 @@ majority held decisions for 3 to 4 s, and the loss of all power for 8 s, of whic
 That run also showed that a request to a process that is no member waited 10 s to be refused. That
 starved its load, so no empty disk was far enough behind to take a peer's snapshot; only tests on one
 machine have done that.
+
+## The rules in 0.4.0
+
+The [manual](../docs/ledger.md) gives what a user needs. These are the details that it leaves out.
+
+Each change adds, moves or retires one coordinator, so majorities of neighbouring lists overlap. Every vote and acknowledgement counts only under the list that it names. The next change waits until a majority has copied the votes and evidence under the new list, so nothing leaves with a retired coordinator.
+
+A new coordinator counts as down until it has caught up. If one of three is lost just as a fourth is added, decisions wait.
+
+A coordinator on an empty disk knows only its file. So the list may not grow past twice the length of the file that any coordinator was started with, and from one to three takes a restart of the first.
+
+Until the first such change, the list can also be edited in the file, with a restart of them all on their own disks. The new list must keep all of the old one, or at least half of it on disks that are neither new nor damaged. Otherwise the coordinators serve nothing, and `status` gives the safe steps. Agents learn of such an edit from the coordinators. For an earlier release's data directory, the old list is every name that it has met.

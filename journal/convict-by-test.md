@@ -108,3 +108,45 @@ That reasoning missed a way in. The outside tester gave the host its second try 
 steps that were left. A loop now stays verified across a restart, which mends that for any bad spare. But a restart with no checkpoint, or a new run, has nothing
 to compare with. So such a host is left out of those, and fills a vacant place afterwards as a joiner. For a sound one that costs one replica's rejoin. Going back
 to the quarantine would have been as safe, and would have kept a sound host out until an operator came.
+
+## The rules in 0.4.0
+
+The [manual](../docs/pool.md) gives what a user needs. These are the details that it leaves out.
+
+A suspect is tested once its agent is heard, its ranks have ended, and it answers the probes of hosts that train. A fenced host that does not answer them is tested after ten minutes. Up to 64 diagnoses run at once, each with up to four hosts.
+
+A plan waits for one only if a process has died, and a full restart cannot do without its host. That host's other ranks are then ended, and the job restarts if it passes.
+
+| Test | Does | Needs |
+|---|---|---|
+| `compute` | Multiplies matrices with a known result on each GPU, in three precisions, or on the CPU where there is no GPU | NumPy, and PyTorch with CUDA for GPUs |
+| `local` | Sums across the host's GPUs over NCCL, or else over Gloo | PyTorch, or it is skipped |
+| `peer` | Exchanges data with two other idle hosts, and with the other host of a verdict that named two: over TCP, and then from each GPU over NCCL, or else over Gloo | TCP to `network.probe_port`. Without PyTorch on both hosts it uses only TCP |
+| `site` | Runs `agent.diagnosis` | That key, or it is skipped |
+
+Each test is a process under `agent.diagnosis_python`. It ends with its agent, when its host gets a place, or when no coordinator has been heard for 10 s. The health check pauses meanwhile, so a host that a plan takes from a long test is checked again before its ranks start. An exchange is timed only once both ends have loaded.
+
+| What happens | The host |
+|---|---|
+| A result is wrong, a device gives an error, the site's command fails, or one of these tests hangs | Fails |
+| Its exchanges fail twice with each of two hosts, whose own exchange passes, while all three answer every probe | Fails |
+| The same, but one of the three missed a probe meanwhile | Is inconclusive, since a switch may have parted them |
+| The same, but the job's file lists it under `hosts`, and neither partner | Is inconclusive, since spares may share a switch that drops only the job's transport |
+| Its ranks cannot be ended for ten minutes, or it went away alone and its port stays down for as long | Fails |
+| Two hosts fail only with each other | Passes, and the path is dead. The two get places together only while one can open a TCP connection to the other |
+| A partner dies, or a plan takes it | Is not blamed for that. A suspect that is left with no partner is tried once more |
+| No other host is idle, or no exchange works between any of them | Passes on its own tests and the probes, and the result says so |
+| A test cannot be run, its agent restarts, or its port goes down | Is inconclusive. A suspect is tried again, after a rest that doubles up to ten minutes |
+
+Partners are spares, or other hosts that are being tested. They stay in the pool, and a partner is never judged. The ledger holds each open diagnosis and agents hold their results, so any coordinator can carry one on. A failure is recorded as soon as it is heard, and its agent keeps it through a reboot. A host that a plan took just before that leaves the job again. No host waits for another's site command.
+
+`firstfault diagnose HOSTLIST` runs the same tests on hosts that run no ranks, as a burn-in or to check a repair. It releases nobody, and under `observe_only` it quarantines nobody.
+
+The built-in tests have these limits:
+
+- Their CUDA and NCCL parts have not run on a GPU.
+- They check results and not speed, so only the site's command can fail a slow host. Otherwise that takes a second origin.
+- One partner is a host of the job's own list, if any is idle. Until one is, a suspect from that list that fails only its exchanges stays fenced, and is not drained.
+- They take seconds, and are no stress test.
+- A path that drops the job's transport and carries TCP is reported, but its ends are not kept apart.
+- A host with its ports up that no other host reaches stays fenced. It is drained only if it fails a test by itself, since a bad switch and a bad adapter leave the same evidence. `firstfault hosts -s suspect` lists it.

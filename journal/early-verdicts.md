@@ -100,3 +100,19 @@ A sample of 186 of the bug scripts that CI leaves out had three failures.
   record now notes it again at the stall limit, where the verdict used to be. The script failed before that and passed after.
 - **core-g1** takes any verdict for its bug, and its flap of 6 s now gets a provisional one that closes as `resumed`. It needs replacing.
 - **verdicts-20** fails in the same way on 0.3.0. It wants a slow host quarantined, which by the manual takes a second origin.
+
+## The rules in 0.4.0
+
+The [manual](../docs/attribution.md) gives what a user needs. These are the details that it leaves out.
+
+These roots are named before the stall limit, with `provisional` set (`origins.py`):
+
+| Shape | Root | What must hold |
+|---|---|---|
+| `outage` | A dead or frozen host | A majority of coordinators has missed it, and for 3 s three other hosts have failed to reach its kernel. A job with only two other hosts needs both |
+| `outage` | A dead port | Its host has reported it down for 3 s and the job uses it, or three hosts have failed to reach it for as long |
+| `stop` | A hung rank | It has been still for four times its usual stillness and at least 10 s, and a control got past it. It is suspended, or it is within a step of an elastic job and spins or waits for its device. Unless its replica sits out, its control must have waited as long |
+
+Any other still rank is only a lead until the stall limit. Hosts that leave the network together share one verdict, and none is named early if they are most of the job.
+
+Until the stall limit, a provisional verdict causes no page, strike or plan, and closes as `resumed` if its root returns. At the limit it gets its plan, or a `Lasted` record if that plan must wait, and either pages the operator. If the rules then find another kind of trouble, a new verdict refines and closes it. Another fault's plan may move the host out sooner, which does not count as its failure.

@@ -44,3 +44,19 @@ takes a whole pass to reach its next error.
 ## Drains
 
 A drain hook cannot be undone when its host is cleared, so [it waits](bugs/recovery/a-cleared-host-stayed-drained.md).
+
+## The rules in 0.4.0
+
+The [manual](../docs/attribution.md) gives what a user needs. These are the details that it leaves out.
+
+When the same failure appears on a second host, the code or the data is the likelier cause. A new verdict then clears the first host, and says what the two share (`recurrence.py`).
+
+| Failure | In the same rank on a new host | In the replica that got the same batch |
+|---|---|---|
+| An exception | Always | On the second host |
+| Out of memory, or a segmentation fault | If the rank has not trained in between | On the second host |
+| A mismatch | On the third host in one job | Never |
+| Another signal | If the rank has not trained in between | Never |
+| A hang | If the rank has not trained in between | On the third host, since all hangs look alike |
+
+A replacement repeats a twin's batch in its first step, so the same exception in both is the job's too.

@@ -16,3 +16,11 @@ that had checkpointed and exited 0 was blamed. A rolling upgrade would have stru
 The waiter does not start the rank. The agent's child forks between its own fork and exec; one
 half becomes the rank and the other the waiter. So the rank's start waits for no interpreter, the
 agent has its pid at once, and a command that cannot run is still an error with a cause.
+
+## The rules in 0.4.0
+
+The [manual](../docs/hosts.md) gives what a user needs. These are the details that it leaves out.
+
+A rank's parent is a small process that outlives the agent and records the exit status. If that is killed too, the status may be lost. The rank then counts as crashed only if it is elastic, was seen in the midst of training, printed an error, or was killed by the kernel. Otherwise nobody is named.
+
+An uncaught exception counts within 4 s, however long threads or exit handlers keep its process alive. A swap of its replica then ends that process. A plan for the whole job waits for the exit: an unchanged script's until a peer exits or the time-out passes, and an elastic job's for the stall limit. If a wrapper started an unchanged script, a slow exit is named as a hang.

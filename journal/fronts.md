@@ -73,3 +73,13 @@ full core, and dropped packets, which made healthy hosts look unheard and set of
 filling. Each figure is one run, and the first run's dead host (19 s) beat both later ones, so the
 spread is as large as the gains. Only the wrong answer is known to be gone; a test in virtual time
 holds that.
+
+## The rules in 0.4.0
+
+The [manual](../docs/architecture.md) gives what a user needs. These are the details that it leaves out.
+
+The two lanes share no socket, queue, file or process. Each coordinator has *gateways* that store bulk events unread, *fronts* that hold the agents' urgent connections, one deciding process, and one for the API.
+
+An agent sends at most 16 urgent lines a second, apart from faults, which go first. In a job of over 128 hosts, a stall is only flagged in heartbeats. Coordinators ask for reports where waiting may end, and from a sample of the rest. Heartbeats that repeat, or change as the whole job's do, are taken in bulk.
+
+A coordinator that falls behind ages what hosts say by how far it has read. So it decides late, but on no false silence or stall. `status` and `/metrics` say how far behind it is.

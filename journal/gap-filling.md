@@ -39,3 +39,15 @@ inventory once, and a long request asks for the whole page. Together: 2% of a co
 The first version dropped offers that came during a pass, as before. With windows, the same ones were dropped on
 every sweep, and a test's gap was never filled. They are now kept for the next pass.
 That took the gateway to 8% of a core and 153 MiB, and the repair to 7.3 s.
+
+## The rules in 0.4.0
+
+The [manual](../docs/ledger.md) gives what a user needs. These are the details that it leaves out.
+
+An agent resends each batch to every coordinator until a majority has synced it. Unique ids keep one copy, and coordinators fetch what they lack from each other.
+
+Every write has a checksum, and each start reads all the files. Each folder records how far they reached, so a start notices a lost file or end, or a copied folder, and fetches from peers what is damaged or missing. A failed write is undone, and not acknowledged.
+
+A running coordinator meets damage in whatever is read, and looks for missing or shortened files every 10 s. It logs the file, and restarts to repair it once every peer answers or is covered for. Until then it votes, `status` shows the damage, and that store acknowledges nothing. A search that passes over damage is marked stale.
+
+Retention trusts no wall clock, so a file ages only while its coordinator runs. A lane at its limit refuses new batches, but for 64 KiB of each host's fatal records and as much of its other faults. So no other evidence keeps a fatal record out. It also has a reserve, an eighth of the limit, for the hosts that did not fill it: those that hold under a sixteenth of the lane, or less than the mean.

@@ -61,3 +61,39 @@ A new image needs a new Job, since a Job's template is fixed. Changing idle pods
 ## Measured
 
 On three busy cores, with seven kubelets, three coordinators, 0.5 s steps and a DNS wait of 5 s. A job of two seats and a standby trained 37 s after `helm install`. A cordon, a drain and a deleted pod each left no step short. A deleted pod's replica had its plan 1 s after its eviction, and trained again 6 s later. The pod that replaced it was a spare after about 30 s.
+
+## The rules in 0.4.0
+
+The [manual](../docs/kubernetes.md) gives what a user needs. These are the details that it leaves out.
+
+### What the controller does
+
+| When | Then |
+|---|---|
+| A node is cordoned, or gets a taint that the job does not tolerate | Its replica moves to spares, and with a standby no step loses a batch. Its pod is then deleted, so the Job brings a new spare elsewhere. While spares are too few, the replica trains on where it is |
+| A node of the job has one of `controller.conditions` | The same, and the node is cordoned for as long as the condition lasts |
+| A pod is deleted or drained | It trains on until its replica has moved, to spares or to the pod that replaces it. After half of `job.graceSeconds` without enough of those, its replica is restarted or parked. Nobody is blamed |
+| A pod is deleted by force, or fails | Its replica is restarted at once, and `history` says why. If a verdict came first, it calls the node an origin, and not broken |
+| Most pods are deleted together | An elastic job saves and stops, and starts again once it has pods |
+| A host is quarantined | Its node is cordoned, with the reason in the annotation `firstfault/cordoned-for`, and its pod is deleted |
+| That host is released | The node is uncordoned, if the cordon is this release's |
+
+- A quarantined node that you uncordon is cordoned again. To keep a node cordoned after its release, remove its annotation `firstfault/cordoned-by`.
+- Taints under `node.kubernetes.io/` are ignored, except `out-of-service`, since one missed heartbeat of a kubelet sets some. List the conditions that should count, such as `Ready: "False"` or those of node-problem-detector.
+- An unchanged script is not moved for a cordon. If it allows no restart, a deleted pod's ranks get SIGTERM, and the job is held.
+
+### Security
+
+- Every pod meets the `restricted` Pod Security Standard, unless you turn on `job.kernelLog` or `job.hostNetwork`. Ranks run as user 1000, as their agent does, so they can read their own host's certificate. RDMA may need `IPC_LOCK` in `job.securityContext`.
+- Network policies let only the job's own pods reach its ranks, if your network plugin enforces them.
+- The controller keeps the authority's key in the Secret `train-authority`. A pod shows it a token that names that pod, and gets only its own node's certificate. Ranks cannot read the token, and the API server does not accept it.
+- Whoever may create pods, read Secrets or `exec` in the namespace can act as an operator, so give a job a namespace of its own. Coordinators can read each other's keys.
+
+| The controller may | With |
+|---|---|
+| List and watch | Nodes, and its namespace's pods and Jobs |
+| Change | A node's cordon and two annotations, its own Job, its three Secrets and its EndpointSlices |
+| Delete | Its own job's pods |
+| Check | Tokens |
+
+An admission policy enforces what a role cannot say. No other pod has any right.

@@ -51,3 +51,28 @@ So only six were the product's. Twelve went by a change to the checker, which so
 
 A dead host is still named at 49 s, and not in 6. The hold on early verdicts is what a quicker one needs, but that also
 needs failed knocks as its evidence, and hooks that stay quiet until the plan.
+
+## The rules in 0.4.0
+
+The [manual](../docs/attribution.md) gives what a user needs. These are the details that it leaves out.
+
+### One clock for each stall
+
+A stall belongs to the replicas that train, or to one replica that is out of the view (`stall_clock.py`). Its clock runs while any lead is open there, through new views, new suspects and restarts of coordinators or agents. After 50 s with no proof, it gets an `unattributed` verdict with the leads. Three or more replicas that are held up out of the view share it. It waits up to 7 s for a proof that is about to be complete, or whose evidence has just gone out of sight. A later proof refines and closes it, and if the stall ends first, it closes as resumed. A job with no root is restarted once a time-out has passed or a rank is lost, and otherwise after three time-outs. Those count from when a held verdict's host was last shown, and an elastic job also gets the time that TCP may back off, unless probes rule out a cut.
+
+The clock does not run during start-up, a declared section, or time without a quorum. So a rank that hangs as it loads or in a long section is named once that allowance has run out, or 50 s after a peer that was started with it has begun to wait. Until then, `status` lists a host as a suspect once its rank has been still for 50 s, unless all that work with it are so too.
+
+### Time limits
+
+The **stall limit** is the group's time-out or 50 s, whichever is less, but at least 1.25 times the rank's usual stillness. It runs from the root's last move, and no plan answers a shorter stall. Declared long sections, and pauses or suspensions that a twin shared, do not count toward it. The usual stillness is that of the last seven steps.
+
+The **settle time** is 1.25 steps, kept within 1 to 2 s and half the stall limit. A rank is reported once it has been still for that long, and for twice as long as usual or 5 s longer than usual, whichever comes first. Heartbeats come at least every 0.5 s. Past 65,536 hosts, both periods stretch with the job, up to four times. `Timing` in `job/spec.py` has the formulas.
+
+- A process's death waits 0.25 s for others like it, or the settle time if no twin has got further.
+- A wait that spans a healed cut is put down to that path for as long again as the cut lasted, up to 120 s, because TCP backs off. Any part of a wait that nobody probed may have been such a cut, so probes must then pass for as long again.
+- Once every rank has entered `init_process_group`, it gets 50 s whatever the time-out, since it may wait for name servers.
+- A replacement's first pass may compile, so if it stalls there, its plan waits for the time-out.
+- Nobody sees the last move on a host with neither agent nor stand-in, so its stall is timed by its peers' wait, and it is named only after three times their usual time between meetings, or at the time-out.
+- A host's silence counts from when probes could first have seen it, which is up to four heartbeats after its last.
+- A silent host is still named if another fault's plan has replaced its ranks meanwhile.
+- A host is silent only if probes fail too. If its ranks still serve their peers, it has only lost its agent. The same is assumed while its kernel answers and its replica sits out with another host in trouble, while it waits with a host that has a fault, or until a rank that trains has missed it for the stall limit. But if its stand-in has real-time priority and the job has stood still since it fell silent, it has frozen. Otherwise a host that alone waits for it is a candidate too.

@@ -116,3 +116,67 @@ crashed was no control, and where a host serves two replicas the only twin is on
 
 What was left seemed to have one shape, a host with no agent. [The next round](the-last-wrong-verdicts.md)
 found that this was true of a third of it, and has the later batches.
+
+## The rules in 0.4.0
+
+The [manual](../docs/attribution.md) gives what a user needs. These are the details that it leaves out.
+
+### The model
+
+No cause is found by timestamp: clocks differ by more than a fault takes to spread, and a time-out carries no logical clock.
+
+**Facts hold over intervals** (`facts.py`, `reach.py`). One monotonic clock measures how long a rank has been still, a probe has failed, or a host has not been heard. A report counts only while its host's heartbeats show that it is the latest.
+
+**A host speaks for its own ranks** (`reach.py`). From outside, a hung rank looks like a waiter. So when a host's reports do not arrive, three other hosts ask it over the training network. If its agent is down or stalled, a stand-in process answers. Only a host that is up and says nothing is judged from outside, and by the operations that its last report had finished.
+
+**Every wait is an obligation** (`graph.py`). A rank waits in its oldest pending operation, and the members that have not reached that operation owe it. Enqueueing is not reaching, because a CPU runs ahead of a dead GPU. The survivors count as waiting on a replica that sits out. The suspects are where obligations end: a rank that waits on nobody or that nobody reports, an operation that all members have reached, or a cycle.
+
+**A control shows what a suspect should have done** (`controls.py`). A control is a rank that ran the same code and got past the same point. The best is a twin, and the next best is a member of the collective that the suspect owes. For a rank that the kernel has suspended, any rank that runs will do. Time that the control also lost there does not count against the suspect. No control convicts a stall of a whole group on several hosts, of over a quarter of the job's hosts, or of over 64, since such a stall has one shared cause. In a small job that takes four hosts, or three that are most of it.
+
+**Trouble holds up only those that wait with it** (`case.py`). The replicas that train are judged together, and each replica that is out of the view is judged apart. A proof by elimination needs its part of the job to have no other suspect, though a host that fell silent later does not excuse a rank that is stuck in an operation. A proof from the root's own facts always holds.
+
+**Not seeing is not evidence** (`results.py`). A missing report, a failed look-up and a path that nobody probed prove nothing. What a still rank waits on can clear its host, and never convicts it.
+
+### The proofs
+
+| Shape and file | What must hold | Rules |
+|---|---|---|
+| `record`, `records.py` | The host has a fatal record that convicts, or lost ranks in a reboot. Or a process died, and most of its twins did not die alike. An exception also needs a control, or a twin that lives on at that point for the stall limit | `fatal_record`, `own_exception` |
+| `stall`, `stalls.py` | A rank made no move for the stall limit while it waited on nobody, something waits on it, and a control got past that point. It did not wait for a file, a key or its data loader, or poll, in that time. A wait for a file counts only if storage has not answered on its host for 10 s, and has on three others (`mounts.py`). A port that was down by the time it stopped is named as the cause | `hang`, `stuck_mount`, `port_down` |
+| `stall`, `elimination.py` | Every member reached an operation and all their paths answer, but some did not finish it within the stall limit. Their reports must follow their peers' last move, and their wait outlast those peers' pauses. Over RDMA no counter would show a dropped flow, so every member's host is a candidate. If they are over 16, or an elastic job's twins, the stuck host is only a lead | `stuck_in_operation` |
+| `spin`, `spinners.py` | As `stall`, but the rank spins or waits for its device, and another host had stopped by then, in its replica or anywhere in an unchanged script. It may be waiting in a custom kernel, so it is a lead, and at the stall limit both are candidates | `spinning` |
+| `unseen_stall`, `unseen.py` | All waiting ends, over open paths, at a host that is up but has said nothing for 4 s. A waiter has lost its connection or waited for the stall limit | `unseen_root` |
+| `main_stall`, `threads.py` | Ranks gave up on an operation that one host alone never entered. Its rank's main thread made no move for the stall limit, while another thread did | `hang` |
+| `dormant`, `dormancy.py` | A rank's main thread has been still for 50 s, beside a busy thread or in an allowance that its script did not declare, and has not run. Beside a thread, it may also have spun. No other host is so, and a peer waits for it or a twin has got further. Its plan waits for the allowance or the time-out | `hang` |
+| `past_stall`, `stalls.py` | Ranks gave up, and a host reports that it was paused, hung or unplugged for longer than the time-out. For a pause, probes must have missed its kernel too. Or else peers timed out in an operation with it, all waiting has been followed to its end, and no other host has had any trouble | `ended_outage` |
+| `unreachable`, `ports.py`, `silence.py` | The job needs a host. For the stall limit its port has been down, or two sound hosts have failed to reach it and none has succeeded. Hosts that cannot reach each other, or only just can, are no witnesses. Unless probes of it fail, a port that is down is not enough: one of its operations must have stood for as long, with every member shown to have reached it and none off the network. A host with a port down is a witness only if some probe to or from it passes | `port_down`, `silent_host`, `unreachable_host` |
+| `island`, `cuts.py`, `sides.py` | For the stall limit, a minority of hosts have reached each other and no others. Most hosts are shown to reach each other, or the job trains on without these | `cut_off` |
+| `path`, `cuts.py` | No probe or traffic passes between two hosts for the stall limit, though both answer others. Or probes pass, and nothing that the ranks send is acknowledged. Both ends are named, as ambiguous | `dead_path` |
+| `paths`, `cuts.py` | Probes pass, but the job's connections between one host and several others are stuck, one for the stall limit. None of those others has another stuck path | `dead_paths` |
+| `disagreement`, `disagreements.py` | Members entered different operations, or ranks wait on each other. The odd one out is named, unless a bare majority is in an operation that is new to it. Even then it is named if this job has already found that host the odd one, or that rank, which has not trained since | `mismatch`, `wait_cycle` |
+| `laggard`, `laggards.py` | A host is slow or flaky | `slow_host`, `flaky_host` |
+| `comparison`, `comparisons.py` | A replica has lost comparisons with its twins | `wrong_numbers` |
+
+A host that seems cut off also probes its rack, or every host in a job of up to 32, so that all of its side is named.
+
+A proof that leaves several candidates is ambiguous, and one that leaves over 16 is unattributed. Independent roots each get a finding. Symptoms, corrected errors and lost heartbeats never convict, and brief flaps only if they repeat. These findings name nobody:
+
+| Rule | When |
+|---|---|
+| `shared_exception` | Processes died alike on several hosts, with most of their twins. Death by a signal takes three hosts |
+| `untried_exception` | A rank raised, and no control can reach that point |
+| `linked_error` | Ranks died of another host's dead GPU, after its plan |
+| `recurring_error` | A failure has followed the job to another host |
+| `mute_host` | A host's ranks have yet to train, and only its kernel has answered for the stall limit. Its stand-in has no real-time priority, so it may be frozen or only short of CPU |
+| `stuck_alike`, `healing_stalled` | Ranks stopped together for the stall limit, with no control |
+| `blocked` | A rank would be named for a hang, but it waits for a file, a key of the store or its data loader, or it polls, runs an event loop or joins a thread. The summary has the path or key. Or ranks wait on each other, one of them in a second thread. Its replica restarts at the time-out |
+| `no_storage` | In an undeclared allowance, ranks have slept for 50 s on a path for which storage does not answer. No plan comes sooner for it |
+| `split_network` | The job trains on one side of a cut, and the other side is no minority. It gets no plan |
+| `gave_up` | Ranks gave up on an operation, and no cause remains |
+| `no_root` | A stall has come to its deadline with nothing proved. Or an unchanged script's ranks have ended as victims |
+
+### The certificate
+
+Each finding has a `proof`: its `shape`, `window_s`, the `limit_s` that it had to last, its `events`, a `waiter` and a `control`. Its `chain` says the same in words, with any exception that a live root has raised since its last move, and its Python stack if the agent may read it. `verifier/` imports no rule. Before a verdict is proposed, and again on `replay`, it checks what its shape and its claim need, that each cited report is its host's latest, that each wait in the chain is in a report, and that no explained symptom came before the window. Another host may be at fault too.
+
+A verdict never changes. Later evidence can give a new one that `refines` it, as when a fatal record follows a kill on the same host. A fatal record's verdict comes before anyone has waited, so a follow-up record adds the waits and accounts for the storm.

@@ -67,3 +67,16 @@ for ever. Swapping one of several slow hosts gains nothing, so there must be spa
 
 Slowness can also belong to the place, as when rank 0 logs inside the step. That would have cost a
 host every few minutes. It now costs one swap, and the host is released.
+
+## The rules in 0.4.0
+
+The [manual](../docs/attribution.md) gives what a user needs. These are the details that it leaves out.
+
+In an elastic job with at least two replicas, each host's compute time is compared with its twins' (`slow.py`). Waits are left out. A slowdown must hold through the last 5, 10 or 20 steps, and lie nine standard errors outside the job's own unevenness.
+
+- A host that is 1.05 times slower gets a note in `status`.
+- A host that is 1.4 times slower gets a verdict. At 4 times slower, two steps are enough.
+- A host that makes its replica sit out four times in six hours, by freezing or by losing the training network, gets a verdict as flaky. That includes a link that loses packets, which shows as failed probes between that host and several others. A rank that merely stands still does not count, since its data or its code may be the cause.
+- An unchanged script never sits out, so there a link that loses packets shows in the job's connections. A host is flaky once they have been stuck for 0.6 s four times in ten minutes, twice with each of two peers, and more such paths meet at it than at those peers. There is no plan, and the verdict closes after ten quiet minutes. This covers TCP, and not RDMA.
+
+Unchanged scripts are not timed, since nothing says which of their ranks run the same stage. Compute time is measured on the CPU, between operations, and has not been tried with GPUs.

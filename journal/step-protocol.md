@@ -92,3 +92,20 @@ already says when a checkpoint is complete, so simulated ranks now write in the 
 
 On the same machines afterwards, the pause at a rejoin was at most 0.17 s in 16 incidents, and a
 checkpoint step took at most 0.2 s longer than any other.
+
+## The rules in 0.4.0
+
+The [manual](../docs/recovery.md) gives what a user needs. These are the details that it leaves out.
+
+No coordinator takes part in a step. `rank/driver/core.py` states the invariants.
+
+1. Each rank computes its gradient, and keeps it until the step is decided.
+2. Twins sum copies of their gradients.
+3. All ranks of the view vote over a tree. The vote passes only if all of them hold the sum, and `reduce()` then returns.
+4. The script applies the step. Only applied state is saved or sent to a joiner.
+
+When a replica is dropped, only the groups across replicas form again, in the background. If any rank has decided the step in flight, or all hold its sum, all decide it. Otherwise they sum their kept gradients again. So no survivor repeats a pass, and no two ranks apply different steps. If a connection between sound replicas is reset, the groups form again after 2 s. A second reset in that step waits for the stall limit.
+
+No replica is admitted while probes fail between it and the others. A replacement first warms up by itself, and is then admitted at a step boundary. It streams the state from up to four twins, weights first, and runs that step while the optimizer's state arrives. If another replica leaves or returns before the joiner has the state, the others finish their step without the joiner, and it copies at the next boundary. A replica that sat out and missed no step returns at once, unless all the others already wait to reduce.
+
+Every message names its sender's generation. Ranks and the checkpoint folder refuse a generation that a plan has replaced, once any member has heard of that plan from its agent or from a new rank. So a replica that could still train, such as a slow or evicted one, is first taken out of the view by a `Withdraw` record, and gets its plan once its own agent or a twin's holds that view. The step in flight keeps the replaced replica's gradient if every survivor holds its sum, since that replica may already have applied and saved it.

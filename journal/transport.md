@@ -20,3 +20,19 @@
 - Identity is a URI in the certificate, and a greeting repeats it. The same code then runs on loopback with no certificates, and a version mismatch gets a sentence instead of a decoding error.
 - Sending drops when the peer is not reading. Every core already resends, and a queue for a frozen peer would have been the one unbounded thing in the process.
 - A handshake costs the server over a millisecond, nearly all inside OpenSSL 3.0, so a restarted coordinator spends some seconds greeting 3,072 hosts. That is why the handshake limit is 60 s while the TCP connect limit is 3 s.
+
+## The rules in 0.4.0
+
+The [manual](../docs/security.md) gives what a user needs. These are the details that it leaves out.
+
+A connection that breaks a size limit, or sends a malformed or forbidden message, is closed.
+
+| Limit | From a host | Between coordinators |
+|---|---|---|
+| A frame | 4 MiB | 256 MiB |
+| A batch, unpacked | 16 MiB | 16 MiB |
+| Each second, before reading pauses | 2,000 frames or 16 MiB | 100,000 frames or 1 GiB |
+| Queued for a peer that does not read | 256 KiB | 16 MiB |
+| Connections to one port | 4 | 16 |
+
+The first frame may hold 1 KiB. The handshake and the greeting may take 60 s each.

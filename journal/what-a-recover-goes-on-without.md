@@ -43,3 +43,18 @@ model did not cover `recover` at first, and so missed [a fork](bugs/ledger/a-for
 
 Comparing incarnations by slot was wrong [over empty disks](bugs/ledger/a-later-recover-had-the-lower-number.md), and waiting for a
 quorum [could wait for ever](bugs/ledger/a-holder-blocked-recover.md). Histories are now compared by which `recover`s each has.
+
+## The rules in 0.4.0
+
+The [manual](../docs/ledger.md) gives what a user needs. These are the details that it leaves out.
+
+`recover` lets a majority go on without the absent. Its record opens a new *incarnation* of the ledger. It ends the job only if agents have seen records that are lost, as after a restore. The absent coordinators' earlier votes then decide nothing, and agents refuse orders from a history that lacks this record.
+
+If one of that majority's disks is a snapshot, the absent may hold records that the rest lack, which shows only when they return. Such an *orphan* is kept:
+
+1. A coordinator that returns with another history yields to one that has a further `recover`, once it hears a majority that does not share its own. If each has a `recover` that the other lacks, or one began on empty disks, it yields only to a quorum. Until then it counts as absent, so the rest can run `recover`.
+2. It moves its ledger to `superseded-N` in its data directory, starts itself again, and catches up. Its events stay, but a post convicts only in the ledger that it was made in.
+3. It copies each orphan into the ledger, as a note with no effect on the job. Of one history, the latest 100 are copied, and the folder keeps all.
+4. `history` shows each orphan, and `status` asks for an operator until one next acts.
+
+A value that it had only accepted is copied too, as one that may have been decided.

@@ -77,3 +77,18 @@ lost that race. Orders are now kept by ledger and incident, and never forgotten.
 A lone coordinator was down from step 14 to 76, and then all ranks were killed. `report` said "0 ms lost" and 100%, for 7.3 s with no step. It had timed no step, and took the
 configured one, which was many times the real one. The first mend charged a full restart at least its own time, less the steps since. Those few steps were still worth more than the restart
 at the configured time, so the tester's next run failed again. Now a period with no timed step gives a range, from that guess up to the whole period: "up to 17.9 s", and a goodput between 23% and 100%.
+
+## The rules in 0.4.0
+
+The [manual](../docs/api.md) gives what a user needs. These are the details that it leaves out.
+
+Lost time is how much later the job reaches a step than it would at its usual pace, which is the mean of the last 32 undisturbed steps. An incident's `cost.lost_s` covers the period up to its recovery, and overlapping incidents share that equally, as do the hosts of one verdict. The report also counts stalls and slow hosts that get no verdict. Declared sections are no loss, and nor is a checkpoint's long step. `replica_steps_dropped` counts the steps that replicas missed, less those that a standby covered. Goodput is the share of the job's time that was neither lost nor missed by a replica. Under a global batch, an absence shows as lost time alone.
+
+Steps vary, so about 19 figures in 20 are right to within `margin_s`, and screens show a smaller loss as "under 1.2 s". The margin can be several steps wide until 32 steps are known. A report over a period counts its share of an incident that began before it, with a margin. While no training host is heard, the job may be training or evaluating. Whatever part of `lost_s` that leaves in doubt is also in `unheard_s`. Screens then give a range, of which `goodput` is the low end, and the disturbance counts in `unmeasured`.
+
+These figures come from the ledger, so once they are `settled`, every coordinator gives the same ones. They have these limits:
+
+- A stall with no verdict counts if it lasts 2 s, and some coordinator runs during it. An elastic script that computes or sleeps between steps in every replica loses nothing. Any other evaluation looks like a stall unless the script declares it.
+- A script that gives no step hints is charged only for the time that it stood still. Its goodput is shown as "at most", and an outage of the quorum can overstate that time.
+- With steps under 0.5 s, a replica's first steps after a rejoin can count as dropped.
+- Incidents in records before version 3 have no cost. Nor has an outage of all hosts, if the coordinators restarted in it and the job never ran again. Goodput is then shown as "at most".

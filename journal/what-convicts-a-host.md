@@ -84,3 +84,27 @@ stamps a record with the slot that its event carries. Agent and coordinators the
 records. They used to differ, which left a released spare unready for good. The price is that a
 fault between a release and the agent's start is taken for the old one. The health check is the
 guard there.
+
+## The rules in 0.4.0
+
+The [manual](../docs/attribution.md) gives what a user needs. These are the details that it leaves out.
+
+Only the kernel, the monitors in `agent.logs`, posts to the API and a process's exit are trusted. What a rank prints can explain only that rank's own exit, a hardware error only with a traceback or an abort, and a line that a program writes to the kernel's log changes nothing.
+
+The agent does not guess which devices the job uses. A fatal record convicts at once if it names a rank's process or that rank's own GPU, if the host has no ranks, or if it was posted to the API. A rank's own GPU is the one on which PyTorch has reserved the most memory, and for a rank on a MIG slice only the loss of the whole GPU or of its firmware counts.
+
+Any other fatal record is only *noted*. The job trains on, and the host gets no new place. The note convicts if the host's ranks then die or stop with no other cause. An adapter's fatal error, and Xid 154's advice to "Drain and Reset", are never more than noted while ranks run. Xid 94, a contained error, convicts only if it names a rank's process or a rank dies of a CUDA error within 60 s.
+
+Some lines are recorded as events and never convict, since a sound host may log them too: an Xid with no known action (`unproven_gpu_error`), a drive's error or a read-only remount (`unproven_disk_error`), a failed launch (`launch_failed`), and any trouble of NFS or Lustre. An NVMe controller that the kernel has given up (`drive_failed`) is a fatal record, and is only noted while ranks run.
+
+A port that is down keeps its host out of the pool, unless it is not needed.
+
+An NVLink error waits 1 s. If another host's agent has seen a GPU die within 2 s of it, it is put down to that GPU and counts for nothing. That goes by the two hosts' clocks, either as they read or as their heartbeats line them up.
+
+dcgm-exporter's gauges show a fault for as long as it runs, so each value counts once, until the gauge is reset. A reboot resets all but the one for a failed remapping.
+
+A fatal record explains a rank's death by a hardware error within a step and 10 s of it, if that rank is of the same replica, the error is NVLink's, or ranks on other hosts die alike. It explains no other death.
+
+Ranks on several hosts that die of the same hardware error each name their host. If they share a replica, or the error is NVLink's, one dead GPU may have failed the rest, and the verdict is ambiguous. If most twins die so, it names nobody, after 1 s in which a host's own record may still explain them.
+
+A rank's exit is its host's fault if a signal killed it, or if it failed after an error of its own or with no word. It is a victim if it failed after a peer's error or a time-out. Under an unchanged script that holds for any status or signal, unless the kernel recorded a kill. SIGTERM to a few ranks names their host, and nothing is held against it.

@@ -116,3 +116,39 @@ So the fuzzer holds the job to its twin's time at every step, and allows each in
 and the copy of the weights: 0.82 s. It had allowed two formings and a heartbeat, 1.9 s, and before that
 three steps. 240 fresh outages passed under it. A replica that misses the end of a step also misses the
 next, which for two replicas is more training than waiting would have lost.
+
+## The rules in 0.4.0
+
+The [manual](../docs/recovery.md) gives what a user needs. These are the details that it leaves out.
+
+The others of an elastic job keep the step that they are in. The replica returns when it can, and gets a verdict if its trouble lasts. Any number can sit out at once, provided that `min_replicas` still hold the state.
+
+| The replica has | It sits out |
+|---|---|
+| A process that has ended | At once |
+| A suspended process | After 0.9 s, if most replicas run |
+| A host whose kernel answers no TCP connection | After 0.75 s of tries by other hosts, or half that in a job with a standby |
+| A host that seems cut off, or that is one end of a dead or stuck path | Once ranks are late for want of it. If it is heard, most of 16 hosts must fail to reach it, which takes a second more |
+| A frozen host | Once every other replica is late for it. Probes first get 4 s to find another cause, unless a standby is ready |
+| A rank that is still at a point that half its twins have passed | After four times what it needed, and at least 1.8 s. Three times, if a standby is ready and the batch is not global |
+| No seat, and is late | Once all its twins have waited about a second |
+| Just been admitted, and forms no group | After half the stall limit |
+| A host with no agent, as the job starts | Likewise. It starts when that agent returns, or moves to spares after `policy.join_timeout_s` |
+
+What a rank *needed* is the longer of its own recent stillness and what its twins just took there. So a shared pause drops nobody, and neither does a slow stage that still moves. The fixed times are shorter with steps under 1.5 s. A new process is allowed up to eight times what it needed, and a joiner that is dropped before its first step gets twice as long at each further try.
+
+- A rank whose only visible move is a 10 s step is dropped after 40 s. A GPU that hangs in an operation takes four times its longest usual pass.
+- A stop that ends just after the drop can cost a regroup, a reduction and a copy of the weights more than waiting: about 1 s with 10 s steps, and a round of the pipeline under a global batch.
+- A replica that misses the end of one step also misses the next. With few replicas, a short freeze then drops more training than waiting would have.
+- A hang on a host with no agent is seen only through its replica's other hosts. To come back, each host needs an agent or its stand-in.
+- If a firewall drops the TCP probes, or the job has two hosts, a dead host's replica stays until some rank is late for want of it.
+
+#### When agents or coordinators are short of CPU
+
+A starved agent sends no heartbeat and answers no ping, though its host is sound. So:
+
+- A failed ping shows nothing if the kernel answers, or if the agent at either end has just been late.
+- A silence that the kernel does not share must last four times as long as any agent slept in the last two minutes, up to the stall limit. If the whole job waits for it and no other replica's host lapses, only that agent's own sleeps count, and with a standby none do. A freeze that the job waited for is no sleep. The replica stays if another cause explains the wait.
+- A coordinator counts silence only as far as it has read its messages.
+
+A stand-in with real-time priority is not starved. Without that, a host whose agent and stand-in sleep while its ranks slow down looks frozen, so its replica sits out and returns. If its ranks have yet to start, the replica moves at the stall limit, with the host as a lead. Starved ranks sit out like any that stop. A spare is ready only while it is heard, so a starved site may swap only the root host.

@@ -79,3 +79,66 @@ ride with the plan, and a separate `Close` exists only for what comes later.
 
 We assumed that a large fleet loses about one host in 5,000 in an hour, so that 2% is not chance. We
 did not measure this; the floor of four is so that a small job's ordinary bad day does not trip it.
+
+## The rules in 0.4.0
+
+The [manual](../docs/recovery.md) gives what a user needs. These are the details that it leaves out.
+
+### When a plan is made
+
+| The root | The plan comes |
+|---|---|
+| Has lost a process, or has a fatal record | At once |
+| Is none, and an error has killed only some replicas | After one more step, for the replicas that are dead by then |
+| Is stuck, silent or cut off, while others hold the state and spares suffice | After 50 s, or the time-out if that is shorter |
+| Is a dead path between the last holder of the state and a replica that is out | Likewise, for only the end that is out |
+| Is alive between steps, perhaps evaluating, or is a rank that waits for a file or its data | At the time-out. Its replica sits out until then |
+| Is alive, perhaps saving, and the plan would be more than a swap | When a rank that waits on it times out |
+| Is silent, and the plan would roll back, park a replica or use up the spares | After as long as the plan would cost, or at the time-out if that is sooner or the cost is unknown |
+| Is one or two hosts that cannot be reached, and the plan is a full restart | As above, but no later than `policy.max_hold_s` after they were lost. Run `firstfault evict` to say sooner that a host is gone |
+| Has rebooted, the plan is a full restart, and a host that writes checkpoints is silent | When that host is heard, or after `policy.join_timeout_s` |
+| Is slow | Once a spare is free, and the swap costs less than the delay so far plus ten more minutes of it |
+| Is flaky | Once a spare is free |
+| Is the whole job | At the time-out. An unchanged script on which nobody waits is left running |
+
+If the host that replaces a slow one is slow from the start, the work is the cause, and the first host is released from that verdict. After such a release, hosts in that place are held against the successor's pace.
+
+A later record closes each verdict. It is `resumed` if the root moved again in time, `confirmed` if a process or device is known to be gone or a whole time-out passed, `replaced` if its processes were ended before that, and `ended` if the job ended first. A later fatal record, failed health check or failed diagnosis turns `replaced` into `confirmed`, and so does a slow host's successor that keeps up. Only a confirmed verdict gives a strike. If a later verdict picks the root out of an ambiguous one whose plan still waits, the other suspects are not set aside.
+
+### The restart set
+
+A plan restarts every replica that has a rank on a root host, and every replica tied to those by `ep`, `shard` or `groups` in the configuration. Carrying it out twice does nothing.
+
+With enough spares, the whole set moves, unless `policy.swap` is `"root"`. With fewer, the hosts that are set aside move first, then those that are struck, unheard or off the network, and the rest restart in place. With too few even for those, the replica is parked until spares arrive. A host that also serves a healthy replica stays. A sound host that was moved out returns to the pool once it passes its health check.
+
+A rank can also ask for its replica to be restarted, as when a loader that cannot be rewound has moved in an attempt that was dropped. That plan has the trigger `script`. It moves no host, blames nobody, and counts towards no limit.
+
+A second fault opens the next epoch, and restarts a healing replica only if it hits that replica. A replica that fails to heal is planned again with nobody blamed, up to three times in a row, and is then stopped until `firstfault resume`. So is one that fails in seven starts in a row, whichever hosts are blamed.
+
+An error that follows the job is not moved again, and its replica restarts in place. If the error returns with no progress, that replica is stopped until `resume`. For a bad batch the whole job is held, since the batch would pass to each replica in turn.
+
+### Full restarts
+
+A full restart loads the latest complete checkpoint. The plan's `escalation` gives its reason:
+
+- `closure_is_whole_job`: every replica is in the restart set, or the script is not elastic.
+- `no_live_holder`: no other replica holds the current state.
+- `below_min_replicas`: too few replicas would train on.
+- `no_root`: the verdict is unattributed, and no replica can train on.
+- `operator`: somebody ran `restart --full`.
+
+Unless an operator ran `restart --full`, a sound replica that holds a later step first saves it. That replica may sit out, wait in a step or at a loop's end, or be evaluating. The restart waits no longer than the unsaved steps took, nor than the time-out. After a `stop` it waits for the time-out, and for up to 10 minutes while the save goes on or the saver's agent is away. An eviction does not wait for a save while plans are paused.
+
+While a host that writes checkpoints is silent, other hosts' agents look in the folder for any that it has not told of. So the plan for a verdict or a request waits for each writer's next heartbeat, or for one such look to end, up to `policy.join_timeout_s`. If the only replica that may hold the state is a joiner that is not heard, the plan waits as long for that, unless a restart costs less. While no host is heard, an elastic job gets no full restart, and a request for one fails and says why. An eviction then waits for its plan.
+
+An eviction that would need a full restart only because other replicas are out waits for them, unless the job stands still for the stall limit. It waits up to the time-out plus `resync_s`, and as long again if one is joining by then. Meanwhile another eviction is refused if it would leave too few hosts for both. If a fault does that, the evicted host trains on until there are enough, and `status` says so.
+
+A host whose agent is not heard would start no rank, so a full restart leaves it out if enough others remain. With no spare its replica is parked, and starts as soon as that agent is back. If the port of an unchanged script's store is taken, the restart is planned again on the next of the eight. That plan is marked `false_start`, and counts towards no limit.
+
+After `max_full_restarts` with no new checkpoint, the job is held until `resume`. A restart that an operator or the script asked for counts only if it also answers a verdict. If one of those restarts kept its root for want of a spare, the job starts again by itself once that host can be replaced. For an unchanged script that gives no hints, it counts as progress that it ran and then failed on another host. If a held or paused job can take no further step, `firstfault stop` has a survivor save, and ends the job. A stop that saved less than was trained exits non-zero, and names both steps.
+
+### Who may have a place
+
+A host gets no place if it is set aside, removed or has a fatal record, if its health check or a test has failed, if its launcher is ending, or if it runs other code or another command than `start FILE` gave. A spare must also be heard by some coordinator, with its ports up and a recent pass of its health check. The hosts that train must reach it too: three of them open a TCP connection to each spare twice a second, and `status` names the spares that they cannot reach. A host starts its first ranks of a job only once its check has passed, and the job waits for that. If it fails, or the agent is not heard within `policy.join_timeout_s`, the job starts again without that host, provided that enough others remain.
+
+Each generation of a rank starts once. An agent that has lost its disk reports its ranks as lost if the ledger shows that they trained, or a coordinator heard that they ran. The ledger lists each host's agent before that gets a job's orders. So if an earlier agent may have started them unheard, a plan restarts their replica, and blames nobody.
