@@ -1,6 +1,7 @@
 # Bugs
 
 Each entry says how a bug showed, what caused it, and how it was fixed. One that spans several areas is filed under one.
+Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later commit](fixed-in-b67a5793.md) and [0.3.0](fixed-in-0.3.0.md).
 
 ## Agent
 
