@@ -54,3 +54,11 @@ The first guess for the benchmark was a read from a coordinator that lagged, whi
 took one plan for each fault, but a fault that comes before the freed spares are ready takes two. It now waits until the host has left. Without the
 uptime it then failed at incident 20 with CI's very words, and with it ran through 200. So the full benchmark had been broken for as long as the rule
 had stood, and its smoke test of ten incidents only seldom drew a host twice.
+
+## The demo on a slow machine
+
+With three times as much work as cores, the demo's 7 s were over before its replica had rejoined, and its test failed. A user's slow laptop would have
+shown half the story. Its fault is now timed by steps, so the run waits for the rejoin: on one crowded core that came at 14.6 s.
+
+In the same overloaded run, with cores also stopped at random for up to 0.8 s, `harmless.toml` failed once: the replica that is frozen until 8.5 s was not
+back by the end, at 10 s. Its 0.5 s steps took up to 1.3 s. That limit is the test's own, and stays.

@@ -32,7 +32,7 @@ DEMO = {
             "id": "gpu",
             "kind": "gpu_fatal",
             "target": [ROOT],
-            "at_s": 2.1,
+            "after_step": 4,  # so the run waits for the rejoin, however slow the machine is
             "step_phase": "allreduce",
             "storm": True,
         }
