@@ -42,6 +42,9 @@ is_global = not (has("one batch each") or has("own data"))
 for step in job.steps(100_000, manual=True, **({"global_batches": N} if is_global else {})):
     done = []
     with step:
+        if os.path.exists("hold"):
+            open("held", "w").close()
+            wait_for(lambda: not os.path.exists("hold"))
         for batch in step.work if is_global else [step.batch]:
             done.append(batch)
             backward(model, batch)
@@ -100,9 +103,15 @@ class Operated:
         if kill is not None:
             until(lambda: not once or len(self.recorded(once)) > len(before))
             os.kill(self.latest(kill)["pid"], signal.SIGKILL)
+            (self.folder / "hold").unlink(missing_ok=True)
         said = command.communicate(timeout=120)[0]
         assert command.returncode == status, said
         return said
+
+    def hold(self):
+        """No step ends until the next kill."""
+        (self.folder / "hold").touch()
+        until((self.folder / "held").exists)
 
     def recorded(self, kind):
         return [each for each in self.run.records() if isinstance(each, kind)]
@@ -139,6 +148,7 @@ def test_a_job_goes_through_each_command_and_a_kill_in_each(run, tmp_path):
     job.do("resize", 3, kill=0, once=records.Resize)
     job.trains(2)
     job.do("backup", tmp_path / "backup", kill=3)
+    job.hold()  # or replica 2 may be retired before it can be killed
     job.do("resize", 1, kill=2, once=records.Resize)
     assert "full" not in job.finish(2)
 
