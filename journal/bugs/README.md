@@ -957,6 +957,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A stalled reader got a host named](verdicts/a-stalled-reader-got-a-host-named.md)
 - [A node whose `run` command stalled was named as silent](verdicts/a-stalled-run-had-no-stand-in.md)
 - [A suspended rank was not named if no twin got further](verdicts/a-suspended-rank-with-no-twin.md)
+- [A sound job was restarted as its replicas formed](verdicts/a-start-up-was-held-to-the-time-out.md)
 - [A taken port used up the restarts and blamed a host](verdicts/a-taken-port-blamed-a-host.md)
 - [A site's test hung as it cleaned up](verdicts/a-test-that-missed-a-reused-pid.md)
 - [Coordinators that heard no host restarted a job that had recovered](verdicts/a-time-out-that-nobody-heard.md)
