@@ -116,7 +116,9 @@ class Cluster(ControlPlane):
         self._lend(Path(__file__).with_name("node.sh"), "node.sh")
         usual = {"/proc": "proc", "/dev": "tmpfs", "/dev/pts": "devpts", "/sys": "sysfs"}
         mounts = [{"destination": at, "type": kind, "source": kind} for at, kind in usual.items()]
-        for number, path in enumerate(sorted({"/usr", sys.base_prefix, sys.prefix, str(ROOT)})):
+        lent = {"/usr", sys.base_prefix, sys.prefix, str(ROOT)}
+        lent |= {p for p in sys.path if p.endswith("-packages") and not p.startswith((*lent,))}
+        for number, path in enumerate(sorted(lent)):
             source, options = self._lend(path, f"lent/{number}"), ["rbind", "ro"]
             mounts.append(
                 {"destination": path, "type": "bind", "source": source, "options": options}

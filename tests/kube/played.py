@@ -65,7 +65,7 @@ class Played(ControlPlane):
         ]
         self.run(
             "helm", "install", "train", CHART, VALUES, "--set=coordinators.count=1,dnsCacheSeconds=0",
-            f"--set-json=job.command={json.dumps(command)}",
+            "--set=job.protectKeys=false", f"--set-json=job.command={json.dumps(command)}",
         )  # fmt: skip
         token = self.kubectl("create", "token", "train-controller")
         self.write_kubeconfig(self.folder / "controller.kubeconfig", token.strip())

@@ -152,6 +152,18 @@ def test_each_party_gets_only_what_it_needs(site):
     assert site.get("configmap/train-settings")["data"] == settings
 
 
+def test_keys_are_protected_under_baseline_and_a_restricted_namespace_is_refused(site):
+    upgrade = "helm", "upgrade", "train", CHART, "--reuse-values"
+    upgrade += ("--set=job.run=2,job.protectKeys=true",)
+    assert "job.protectKeys=false" in site.run(*upgrade, check=False).stderr
+    level = "pod-security.kubernetes.io/enforce=baseline"
+    site.kubectl("label", "--overwrite", "ns/default", level)
+    site.run(*upgrade)
+    spec = site.get("job/train-2")["spec"]["template"]["spec"]
+    (train,) = site.create("Pod", "admitted", spec=spec)["spec"]["initContainers"]
+    assert train["securityContext"]["runAsUser"] == 0
+
+
 def patch_as_controller(site, node, change):
     """Why it is refused, or nothing. kubectl would first `get` the node, which the role may not."""
     own = config.new_client_from_config(str(site.folder / "controller.kubeconfig"))

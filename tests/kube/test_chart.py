@@ -6,6 +6,7 @@ import subprocess
 import tomllib
 from pathlib import Path
 
+import msgspec
 import pytest
 import yaml
 
@@ -14,6 +15,8 @@ from firstfault.config.cluster import Config, RetentionTable
 from firstfault.config.hooks import HooksTable
 from firstfault.config.job import PolicyTable, RealTimingTable
 from firstfault.config.loading import validate
+from firstfault.integrations.kubernetes.apart import FOR_RANKS
+from firstfault.integrations.kubernetes.settings import Settings
 from firstfault.store.segments import HEADROOM
 from firstfault.wire.credentials import TOKEN_ROLES
 from tests.kube.control_plane import CHART, VALUES
@@ -78,6 +81,38 @@ def test_the_job_has_a_pod_for_each_host_and_a_gpu_for_each_rank(more, pods):
     assert "privileged" not in train["securityContext"]
 
 
+def users(*values):
+    """The ranks' user and group, and the containers that have the host's key."""
+    found = render("job.env[0].name=PYTHONPATH,job.env[0].value=/shared", *values)
+    text = found["ConfigMap/train-settings"]["data"]["kubernetes.json"]
+    pod = found["Job/train-1"]["spec"]["template"]["spec"]
+    ranks = msgspec.json.decode(text, type=Settings).ranks_user
+    return ranks, *pod["initContainers"], *pod["containers"]
+
+
+def test_by_default_root_has_the_hosts_key_and_the_ranks_are_the_pods_user():
+    ranks, train, membership = users()
+    assert ranks == (1000, 1000)
+    assert [each["securityContext"]["runAsUser"] for each in (train, membership)] == [0, 0]
+    assert membership["securityContext"]["capabilities"] == {"drop": ["ALL"]}
+    names = {each["name"] for each in train["env"]}
+    assert f"{FOR_RANKS}PYTHONPATH" in names and "PYTHONPATH" not in names
+
+
+def test_a_users_own_security_context_is_kept():
+    own = "job.securityContext.runAsUser=2000000,job.securityContext.capabilities.add={IPC_LOCK}"
+    ranks, train, _ = users(own)
+    assert ranks == (2000000, 1000)
+    assert {"IPC_LOCK", "SETUID"} <= {*train["securityContext"]["capabilities"]["add"]}
+
+
+def test_with_keys_unprotected_no_container_is_root():
+    ranks, train, membership = users("job.protectKeys=false")
+    assert ranks is None and {"name": "PYTHONPATH", "value": "/shared"} in train["env"]
+    for context in (train["securityContext"], membership["securityContext"]):
+        assert "runAsUser" not in context and context["capabilities"] == {"drop": ["ALL"]}
+
+
 @pytest.mark.parametrize(
     ("value", "named"),
     [
@@ -87,6 +122,9 @@ def test_the_job_has_a_pod_for_each_host_and_a_gpu_for_each_rank(more, pods):
         ("job.timing.step=3", "step"),
         ("job.policy.swap=all", "swap"),
         ("coordinators.count=2", "count"),
+        ("job.podSecurityContext.runAsUser=0", "protectKeys needs a runAsUser"),
+        ("job.podSecurityContext.runAsGroup=null", "protectKeys needs a runAsGroup"),
+        ("job.securityContext.runAsUser=0", "protectKeys needs a runAsUser"),
     ],
 )
 def test_a_bad_value_is_refused_by_name(value, named):

@@ -5,6 +5,7 @@
 
 import json
 import os
+import re
 import shutil
 from pathlib import Path
 
@@ -17,6 +18,12 @@ from tests.kube.control_plane import CHART, VALUES, ControlPlane, until
 pytestmark = pytest.mark.skipif(FOLDER not in os.environ, reason="run `make test-kubernetes`")
 
 XID = "NVRM: Xid (PCI:0000:3b:00): 79, pid={}, name=python, GPU has fallen off the bus."
+KEYS = "/run/firstfault/credentials"
+
+
+def inner_pid(process):
+    status = Path(f"/proc/{process.pid}/status").read_text()
+    return status.partition("NSpid:")[2].splitlines()[0].split()[-1]
 
 
 class Release(ControlPlane):
@@ -86,8 +93,9 @@ class Release(ControlPlane):
 def release():
     release = Release(Path(os.environ[FOLDER]))
     shutil.copy(Path(__file__).with_name("trainee.py"), release.folder / "shared")
-    release.kubectl("label", "ns/default", "pod-security.kubernetes.io/enforce=restricted")
-    release.run("helm", "install", "train", CHART, VALUES, "--set=job.spec.standby=1")
+    release.kubectl("label", "ns/default", "pod-security.kubernetes.io/enforce=baseline")
+    path = "--set=job.env[0].name=PYTHONPATH,job.env[0].value=/shared"
+    release.run("helm", "install", "train", CHART, VALUES, "--set=job.spec.standby=1", path)
     release.is_well()
     return release
 
@@ -104,6 +112,24 @@ def test_a_pod_has_one_gpu_for_each_rank_and_shows_their_output(release):
     pod = release.pods()[release.holder(0)]
     assert pod["spec"]["initContainers"][0]["resources"]["limits"] == {"nvidia.com/gpu": "1"}
     assert "[rank0]: this is the first version" in release.kubectl("logs", pod["metadata"]["name"])
+
+
+def test_a_script_cannot_read_its_hosts_key_or_give_the_agent_code(release):
+    pod = release.pod_on(node := release.holder(0))
+    assert "PRIVATE KEY" in release.kubectl("exec", pod, "--", "cat", f"{KEYS}/host/{node}.pem")
+    seen = json.loads(re.search(r"it may use (.*)", release.kubectl("logs", pod))[1])
+    assert seen == {"user": [1000, 1000], "capabilities": 0, "reads": [], "writes": []}
+    rank = release.process(node, "/shared/trainee.py").environ()
+    agent = release.process(node, "firstfault.integrations.kubernetes", "agent").environ()
+    assert "/shared" in rank["PYTHONPATH"].split(":") and "PYTHONPATH" not in agent
+
+
+def test_root_still_sees_what_a_rank_waits_on(release):
+    pod = release.pod_on(node := release.holder(0))
+    pid = inner_pid(release.process(node, "/shared/trainee.py"))
+    read = f"from firstfault.agent.shell.waits import *; print(WaitReader({pid}).read().stack)"
+    command = ("exec", pod, "--", "python3", "-c", read)
+    until("it has the stack", lambda: "trainee.py" in release.kubectl(*command))
 
 
 def test_a_cordon_moves_the_work_and_frees_the_node(release):
@@ -175,10 +201,8 @@ def test_a_container_that_is_killed_whole_names_its_node(release):
 def test_a_lost_gpu_cordons_its_node_until_it_is_released(release):
     node = release.holder(0)
     rank = release.process(node, "/shared/trainee.py")
-    status = Path(f"/proc/{rank.pid}/status").read_text()
-    inner_pid = status.partition("NSpid:")[2].splitlines()[0].split()[-1]
     log = ("exec", "--stdin", release.pod_on(node), "--", "tee", "-a", "/tmp/gpus.log")
-    release.kubectl(*log, given=XID.format(inner_pid) + "\n")
+    release.kubectl(*log, given=XID.format(inner_pid(rank)) + "\n")
     release.is_well(without=node)
     assert release.named()[-1] == ([node], "fault")
     assert release.get("node", node)["spec"]["unschedulable"]

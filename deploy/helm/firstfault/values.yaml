@@ -29,6 +29,9 @@ job:
   sharedClaim: ""
   # How long a deleted pod may train on while its work is moved.
   graceSeconds: 600
+  # The agent is root and the ranks are not, so a script cannot read its host's key. That meets the
+  # `baseline` Pod Security Standard. Turn it off for `restricted`, or for ranks that must be root.
+  protectKeys: true
   # Lets an Xid convict its node at once, with no diagnosis. It is off since it adds a privileged
   # container. Turn it on wherever that is allowed (journal/kubernetes.md).
   kernelLog: false
@@ -45,6 +48,7 @@ job:
   priorityClassName: ""
   runtimeClassName: ""
   serviceAccountName: ""
+  # Its user and groups are the ranks'.
   podSecurityContext:
     runAsNonRoot: true
     runAsUser: 1000

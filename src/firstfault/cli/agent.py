@@ -21,6 +21,7 @@ def agent(path: Path, host: str | None, spare: bool, user: str, command: tuple[s
     """
     log_to_stderr()
     from firstfault.agent.shell.service import serve
+    from firstfault.agent.shell.users import User
 
     with plain_errors():
-        serve(path, host, spare, command, user)
+        serve(path, host, spare, command, User.named(user) if user else None)

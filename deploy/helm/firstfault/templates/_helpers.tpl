@@ -76,6 +76,35 @@ host_address = "{label}.{{ .Release.Name }}-hosts.{{ include "firstfault.domain"
 {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
 {{- end }}
 
+{{/* The ranks' user and group, or null if they run as their agent does. */}}
+{{- define "firstfault.ranksUser" -}}
+{{- $job := .Values.job }}
+{{- if $job.protectKeys }}
+{{- $ids := list }}
+{{- range $key := list "runAsUser" "runAsGroup" }}
+{{- $id := get (ternary $job.securityContext $job.podSecurityContext (hasKey $job.securityContext $key)) $key | int }}
+{{- if not $id }}
+{{- fail (printf "job.protectKeys needs a %s other than 0 for the ranks; give one in job.podSecurityContext, or set job.protectKeys=false" $key) }}
+{{- end }}
+{{- $ids = append $ids $id }}
+{{- end }}
+{{- toJson $ids }}
+{{- else }}null{{ end }}
+{{- end }}
+
+{{/* A security context for a container that has the host's key. Takes (list $ CONTEXT CAPABILITIES). */}}
+{{- define "firstfault.withKeys" -}}
+{{- $context := deepCopy (index . 1) }}
+{{- if (first .).Values.job.protectKeys }}
+{{- $_ := set (set (set $context "runAsUser" 0) "runAsGroup" 0) "runAsNonRoot" false }}
+{{- with last . }}
+{{- $given := $context.capabilities | default dict }}
+{{- $_ := set $context "capabilities" (set $given "add" (concat . ($given.add | default list) | uniq)) }}
+{{- end }}
+{{- end }}
+{{- toJson $context }}
+{{- end }}
+
 {{- define "firstfault.env" -}}
 - {name: FIRSTFAULT_CONFIG, value: /etc/firstfault/firstfault.toml}
 - {name: NODE_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}

@@ -66,10 +66,17 @@ spec:
           env:
             {{- include "firstfault.env" . | nindent 12 }}
             - {name: LOGNAME, value: firstfault} # PyTorch needs a name for its user
-            {{- with $job.env }}{{ toYaml . | nindent 12 }}{{ end }}
+            {{- range $job.env }}
+            {{- /* Root must load no code from a folder that ranks can write, so only they get these. */}}
+            {{- $findsCode := has .name (list "HOME" "LD_LIBRARY_PATH" "LD_PRELOAD" "PYTHONPATH" "PYTHONPYCACHEPREFIX" "PYTHONUSERBASE") }}
+            {{- $prefix := ternary "FIRSTFAULT_RANKS_" "" (and $job.protectKeys $findsCode) }}
+            - {{ set (deepCopy .) "name" (print $prefix .name) | toJson }}
+            {{- end }}
           readinessProbe: {httpGet: {port: 7411}, periodSeconds: 2, timeoutSeconds: 2, failureThreshold: 2}
           resources: {{ toJson $resources }}
-          securityContext: {{ toJson $job.securityContext }}
+          {{- /* To start the ranks as another user, share files with them, and end them. */}}
+          {{- $capabilities := list "SETUID" "SETGID" "CHOWN" "FSETID" "DAC_OVERRIDE" "FOWNER" "KILL" }}
+          securityContext: {{ include "firstfault.withKeys" (list . $job.securityContext $capabilities) }}
           volumeMounts:
             - {name: firstfault-settings, mountPath: /etc/firstfault}
             - {name: firstfault-run, mountPath: /run/firstfault}
@@ -89,7 +96,7 @@ spec:
           env:
             {{- include "firstfault.env" . | nindent 12 }}
           resources: {requests: {cpu: 500m, memory: 256Mi}, limits: {cpu: 500m, memory: 256Mi}}
-          securityContext: {{ include "firstfault.security" . }}
+          securityContext: {{ include "firstfault.withKeys" (list . (include "firstfault.security" . | fromYaml) list) }}
           volumeMounts:
             - {name: firstfault-identity, mountPath: /etc/firstfault}
             - {name: firstfault-run, mountPath: /run/firstfault}

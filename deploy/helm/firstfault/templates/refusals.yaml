@@ -16,3 +16,10 @@ would have changed, and each later pod would run the refused command. So the cha
 {{- fail "the coordinators' storage is fixed at install; to grow it, edit their claims" }}
 {{- end }}
 {{- end }}
+{{/* Kubernetes would take the Job, and then refuse each of its pods. */}}
+{{- if .Values.job.protectKeys }}
+{{- $namespace := lookup "v1" "Namespace" "" .Release.Namespace }}
+{{- if eq (dig "metadata" "labels" "pod-security.kubernetes.io/enforce" "" $namespace) "restricted" }}
+{{- fail "job.protectKeys runs the agent as root, which this namespace's `restricted` standard forbids; enforce `baseline` there, or set job.protectKeys=false, which lets a script read its host's key" }}
+{{- end }}
+{{- end }}

@@ -21,7 +21,8 @@ data:
       "slices": {{ include "firstfault.slices" . }},
       "conditions": {{ toJson .Values.controller.conditions }},
       "dns_cache_s": {{ toJson .Values.dnsCacheSeconds }},
-      "rotate": {{ toJson .Values.rotate }}
+      "rotate": {{ toJson .Values.rotate }},
+      "ranks_user": {{ include "firstfault.ranksUser" . }}
     }
 ---
 apiVersion: v1

@@ -34,7 +34,7 @@ def serve(
     host: str | None,
     spare: bool,
     command: Sequence[str],
-    user: str = "",
+    user: User | None = None,
     on_start: Callable[[HostAgent, Subprocesses], None] = lambda agent, launcher: None,
 ) -> None:
     """Blocks until SIGTERM or SIGINT. Raises OSError or ValueError if it cannot start."""
@@ -50,7 +50,7 @@ def serve(
             "the configured job does not list this host; see --host and --spare", host=name
         )
     warm()
-    paths = replace(Paths.of(config, name), user=User.named(user) if user else None)
+    paths = replace(Paths.of(config, name), user=user)
     if paths.user:
         _keep_apart(paths.user, paths, name, config_path)
     variables = {CONFIG_VARIABLE: str(config_path.absolute())}

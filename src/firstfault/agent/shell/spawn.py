@@ -21,7 +21,7 @@ from typing import NamedTuple
 import psutil
 
 from firstfault.agent.shell import waiter
-from firstfault.agent.shell.users import READS, WRITES, User
+from firstfault.agent.shell.users import READS, WRITES, User, looking_into
 from firstfault.files import replace_file
 from firstfault.rank.run_folder import VARIABLE, Assignment, open_bell
 from firstfault.store.disk import open_private
@@ -154,7 +154,9 @@ def search(assignment: Assignment, user: User | None = None) -> Spawned | None:
         with suppress(psutil.Error, OSError):
             if os.getsid(process.pid) != process.pid or process.uids().real != uid:
                 continue
-            if process.environ().get(VARIABLE) == assignment.environment()[VARIABLE]:
+            with looking_into(process.pid):
+                variables = process.environ()
+            if variables.get(VARIABLE) == assignment.environment()[VARIABLE]:
                 parent = psutil.Process(process.ppid())
                 if waiter.__file__ in parent.cmdline():
                     return Spawned(Pid.of(process.pid), Pid.of(parent.pid))
@@ -186,10 +188,13 @@ def take_over_output(
 ) -> waiter.Copier | None:
     """For a rank whose waiter was killed. The caller closes the copier."""
     pipe = str(assignment.path("out").resolve())
-    for path, name in open_files(rank.number):
+    with looking_into(rank.number):
+        files = list(open_files(rank.number))
+    for path, name in files:
         if name.removesuffix(" (deleted)") == pipe:
             with suppress(OSError), open_private(Path(assignment.log_path), "ab") as log:
-                reading = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
+                with looking_into(rank.number):
+                    reading = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
                 writing = os.dup(log.fileno())
                 return waiter.Copier(reading, writing, assignment.log_path, console, owns_name=True)
     return None

@@ -32,13 +32,17 @@ class _Thread(Struct):
 Stacks = dict[int, Sequence[Frame]]
 
 
-def stacks(pid: int) -> Stacks:
-    """By thread id, with the main one under `pid`, and innermost frame first. It blocks."""
+def stacks(pid: int, owner: tuple[int, int] | None = None) -> Stacks:
+    """By thread id, with the main one under `pid`, and innermost frame first. It blocks.
+
+    `owner` is the user and group to read them as, if not this process's.
+    """
+    user, group = owner or (None, None)
     program = shutil.which("py-spy", path=sysconfig.get_path("scripts")) or "py-spy"
     command = [program, "dump", "--json", "--nonblocking", "--pid", str(pid)]
     with suppress(OSError, subprocess.TimeoutExpired, msgspec.DecodeError):
-        output = subprocess.run(command, capture_output=True, timeout=READ_S).stdout
-        threads = msgspec.json.decode(output, type=list[_Thread])
+        done = subprocess.run(command, capture_output=True, timeout=READ_S, user=user, group=group)
+        threads = msgspec.json.decode(done.stdout, type=list[_Thread])
         ids = (pid if each.thread_name == "MainThread" else each.os_thread_id for each in threads)
         return {tid: each.frames for tid, each in zip(ids, threads, strict=True) if tid}
     return {}

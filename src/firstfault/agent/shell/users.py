@@ -11,13 +11,15 @@ import os
 import pwd
 import subprocess
 import sys
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
 READS, WRITES = 0o640, 0o660  # modes of the agent's files, for the user's group
 LISTS, PASSES = 0o2750, 0o710  # and of its folders. New files in the first get that group
 ERRORS = "errors"  # the user's own folder among the logs, for torchrun's error files
+_CAP_SYS_PTRACE = 19  # from linux/capability.h
 
 
 class User(NamedTuple):
@@ -27,20 +29,26 @@ class User(NamedTuple):
     groups: tuple[int, ...]
     home: str
     umask: int
+    variables: tuple[tuple[str, str], ...] = ()  # that its programs get, and the agent does not
 
     @classmethod
     def named(cls, name: str) -> "User":
-        """Raises ValueError. From now on this process hides no new file from that user's group."""
+        """Raises ValueError."""
         try:
             found = pwd.getpwnam(name)
         except KeyError:
             raise ValueError(f"--user: this machine has no user {name!a}") from None
+        groups = tuple(os.getgrouplist(name, found.pw_gid))
+        return cls.of(name, found.pw_uid, found.pw_gid, groups, found.pw_dir)
+
+    @classmethod
+    def of(cls, name: str, uid: int, gid: int, groups: tuple[int, ...], home: str) -> "User":
+        """Raises ValueError. From now on this process hides no new file from that user's group."""
         if os.geteuid() != 0:
             raise ValueError(f"only an agent that runs as root can start ranks as {name}")
-        if 0 in (found.pw_uid, found.pw_gid):
+        if 0 in (uid, gid):
             raise ValueError(f"--user: {name} is root or in its group, so name another user")
-        groups = tuple(os.getgrouplist(name, found.pw_gid))
-        return cls(name, found.pw_uid, found.pw_gid, groups, found.pw_dir, os.umask(0o022))
+        return cls(name, uid, gid, groups, home, os.umask(0o022))
 
     def become(self) -> None:
         """Between fork and exec. The process loses every capability with it."""
@@ -50,13 +58,12 @@ class User(NamedTuple):
         os.umask(self.umask)
 
     def open_files_as(self) -> None:
-        """In the calling thread alone, and for the rest of its life. See setfsuid(2)."""
-        libc = ctypes.CDLL(None)
-        libc.setfsgid(self.gid)
-        libc.setfsuid(self.uid)
+        """In the calling thread alone, and for the rest of its life."""
+        _open_files_as(self.uid, self.gid)
 
     def environment(self, given: Mapping[str, str]) -> dict[str, str]:
-        return {**given, "HOME": self.home, "USER": self.name, "LOGNAME": self.name}
+        own = {"HOME": self.home, "USER": self.name, "LOGNAME": self.name}
+        return {**given, **own, **dict(self.variables)}
 
     def share(self, path: Path, mode: int) -> None:
         os.chown(path, -1, self.gid)
@@ -72,6 +79,41 @@ class User(NamedTuple):
 def run_as(user: User | None) -> list[str]:
     """What goes before a command. uvloop's children cannot change their user before their exec."""
     return [sys.executable, "-I", "-S", __file__, json.dumps(user)] if user else []
+
+
+@contextmanager
+def looking_into(pid: int) -> Iterator[tuple[int, int] | None]:
+    """Root without CAP_SYS_PTRACE, as in a container, sees into a process only as its owner.
+
+    Where that is so, the calling thread opens files as that user and group, which are yielded.
+    """
+    if (owner := _owner_in_the_way(pid)) is None:
+        yield None
+        return
+    before = _open_files_as(*owner)
+    try:
+        yield owner
+    finally:
+        _open_files_as(*before)
+
+
+def _owner_in_the_way(pid: int) -> tuple[int, int] | None:
+    if os.geteuid() != 0:
+        return None
+    with suppress(OSError):
+        found = os.stat(f"/proc/{pid}")
+        status = Path("/proc/thread-self/status").read_text()
+        effective = int(status.partition("\nCapEff:")[2].split()[0], 16)
+        if found.st_uid != 0 and not effective >> _CAP_SYS_PTRACE & 1:
+            return found.st_uid, found.st_gid
+    return None
+
+
+def _open_files_as(uid: int, gid: int) -> tuple[int, int]:
+    """Returns those that the thread had. See setfsuid(2)."""
+    libc = ctypes.CDLL(None)
+    group = libc.setfsgid(gid)
+    return libc.setfsuid(uid), group
 
 
 if __name__ == "__main__":

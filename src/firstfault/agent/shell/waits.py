@@ -20,6 +20,7 @@ import psutil
 
 from firstfault.agent.core.contract import Manner, Wait
 from firstfault.agent.shell.stacks import Frame, Stacks, render, stacks
+from firstfault.agent.shell.users import looking_into
 
 # Reading a stack takes a process. One lasts the longer time while the system call is the same.
 STACK_LASTS_S = (10.0, 60.0)
@@ -84,6 +85,10 @@ class WaitReader:
         self._readings: deque[tuple[bool, int]] = deque(maxlen=MAX_READINGS)  # runs, and its wakes
 
     def read(self) -> Wait:
+        with looking_into(self._pid) as owner:
+            return self._read(owner)
+
+    def _read(self, owner: tuple[int, int] | None) -> Wait:
         pid = _behind_wrappers(self._pid)
         call = _call(pid)[:1]
         with suppress(psutil.Error):
@@ -91,7 +96,7 @@ class WaitReader:
             runs = process.status() == psutil.STATUS_RUNNING
             self._readings.append((runs, process.num_ctx_switches().voluntary))
         if time.monotonic() - self._stack[0] >= STACK_LASTS_S[call == self._call]:
-            self._stack, self._call = (time.monotonic(), stacks(pid)), call
+            self._stack, self._call = (time.monotonic(), stacks(pid, owner)), call
         frames = self._stack[1].get(pid, ())
         found = _in_python(pid, frames) or _for_a_server(pid, frames) or _in_the_kernel(pid)
         if found.on == "thread" and _is_in_a_pool(frames):

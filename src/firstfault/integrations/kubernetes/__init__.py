@@ -12,6 +12,7 @@ of both sides, and keeps nothing that it could not read again. In reading order:
     enrolment    answers pods: who they are, and whether they may end
     controller   the loop around these
     membership   a pod's container that asks, and that keeps the pod alive while it has work
+    apart        keeps the ranks from their host's key
     train        its container that runs the agent and the ranks
     kernel_log   its optional container that may read /dev/kmsg
 """

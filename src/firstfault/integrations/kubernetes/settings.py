@@ -32,6 +32,7 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     conditions: dict[str, str]  # a node's condition -> the status that closes the node
     dns_cache_s: float
     rotate: Literal["", "trust", "issue", "drop"]
+    ranks_user: tuple[int, int] | None = None  # and group, unless ranks run as their agent does
 
 
 class Answer(Struct, frozen=True, kw_only=True):

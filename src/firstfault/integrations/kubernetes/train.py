@@ -21,8 +21,9 @@ from firstfault.agent.shell.follow import START, FileFollower
 from firstfault.agent.shell.host import HostAgent
 from firstfault.agent.shell.launch import Subprocesses
 from firstfault.agent.shell.service import serve
-from firstfault.agent.shell.setup import Paths
+from firstfault.agent.shell.setup import SHARED_MEMORY, Paths
 from firstfault.config.cluster import load_config
+from firstfault.integrations.kubernetes import apart
 from firstfault.integrations.kubernetes.settings import (
     ADMITTED,
     LAST_END,
@@ -46,6 +47,8 @@ def run(config_path: Path) -> None:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())
     config = load_config(config_path)
     shared = credentials_of(config).parent
+    if read_settings(config_path).ranks_user:
+        apart.close_volumes(shared, config.agent.data, SHARED_MEMORY)
     with (shared / STARTS).open("a") as starts:
         starts.write(".")
     while not (shared / ADMITTED).exists():
@@ -114,7 +117,9 @@ def _print(log: Path, lines: list[str], epoch: int | None) -> None:
 
 def run_agent(config_path: Path) -> None:
     last_end = credentials_of(load_config(config_path)).parent / LAST_END
-    probed = Address(os.environ["POD_IP"], read_settings(config_path).readiness_port)
+    settings = read_settings(config_path)
+    probed = Address(os.environ["POD_IP"], settings.readiness_port)
+    user = apart.ranks_user(*settings.ranks_user) if settings.ranks_user else None
 
     def on_start(agent: HostAgent, launcher: Subprocesses) -> None:
         with suppress(FileNotFoundError):
@@ -123,7 +128,7 @@ def run_agent(config_path: Path) -> None:
             last_end.unlink()
         tasks.start(_attend(agent, launcher, probed))
 
-    serve(config_path, os.environ["NODE_NAME"], False, (), on_start=on_start)
+    serve(config_path, os.environ["NODE_NAME"], False, (), user, on_start)
 
 
 async def _attend(agent: HostAgent, launcher: Subprocesses, probed: Address) -> None:
