@@ -21,3 +21,11 @@ Passing `--user` was the smallest part.
 - **`job.env` reached the agent.** With `PYTHONPATH=/shared/code`, which is usual, a script could have left a `sitecustomize.py` for root to import.
   The chart hands the variables that say where code is to the ranks alone. `PATH` stays shared, since it may choose the Python that has firstfault.
 - **An image need not know user 1000**, so the agent takes numbers. Such a user's home is now `/tmp`. It was `/`, where Triton can keep no cache.
+
+## Found on the way
+
+The first run under kubelets stopped at its fourteenth test, with a pod that never became a spare. Its node had been released, had lost its
+pod, and had left the pool. A coordinator that had just restarted could not tell that the node's agent had heard of the release, so it fenced
+it. No host outside the pool is diagnosed, and the controller added only hosts that had no row, which a fenced one has. The next pod there
+would have held its GPUs for good. We first suspected that a diagnosis could not run as the ranks' user, but two had passed.
+The controller now also adds a fenced host that awaits no diagnosis. Not fencing such a host would have lost the test that a repaired node is owed.

@@ -2,15 +2,18 @@
 
 from dataclasses import replace as changed
 from datetime import UTC, datetime, timedelta
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
+from firstfault import records
 from firstfault.integrations.kubernetes import objects, policy
 from firstfault.integrations.kubernetes.objects import CORDONED_BY, INTERRUPTED
 from firstfault.integrations.kubernetes.policy import GONE, Ask, Delete, Patch, Picture
 from firstfault.integrations.kubernetes.settings import Settings
+from firstfault.pool.hosts import Hosts
 from firstfault.report.models import Against, HostRow, Status
 
 NOW = datetime(2027, 1, 1, tzinfo=UTC)
@@ -230,6 +233,25 @@ def test_the_pods_are_the_pool():
     world.pod("unready", ready="False")
     world.pod("earlier", job="an earlier run")
     assert world.changes() == ["remove-spares s0", "spares new"]
+
+
+@pytest.mark.parametrize("has_left", [True, False])
+def test_a_fenced_host_with_a_pod_comes_to_be_diagnosed(has_left):
+    world, hosts = World(), Hosts()
+    world.set_aside("s0", "suspect")
+
+    def record(each):
+        hosts.apply(each, SimpleNamespace(wall_ns=0, request_id=""), 1)
+        hosts.settle((), 0)
+        state = hosts.state_of("s0", has_place=False, has_trained=False)
+        awaits = hosts.diagnoses.wanted("s0") is not None
+        world.rows["s0"] = replace(world.rows["s0"], state=state, awaits_diagnosis=awaits)
+
+    record(records.RemoveSpares(("s0",)) if has_left else records.AddSpares(("s0",)))
+    record(records.QueueDiagnosis(("s0",), "its agent was away at its release", fenced=True))
+    assert world.changes() == ["spares s0"] * has_left
+    record(records.AddSpares(("s0",)))
+    assert world.changes() == [] and world.rows["s0"].awaits_diagnosis
 
 
 def test_the_job_starts_on_sound_hosts_once_there_are_enough():

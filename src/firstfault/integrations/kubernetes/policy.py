@@ -32,6 +32,7 @@ from firstfault.integrations.kubernetes.objects import (
     Pod,
 )
 from firstfault.integrations.kubernetes.settings import Settings
+from firstfault.pool.lifecycle import HostState
 from firstfault.report.models import HostRow, Status
 
 OURS = "Kubernetes: "  # begins the reason of each eviction that is ours to lift
@@ -209,6 +210,9 @@ def _pool(seen: Picture) -> Iterator[Ask]:
     vacated = {h for h in rows.keys() - seen.pods.keys() if rows[h].place is None}
     yield from _ask("remove-spares", [h for h in vacated if rows[h].standing == "spare"])
     yield from _ask("spares", [host for host in seen.usable if host not in rows])
+    # A host that was fenced after it left the pool has a row, and is tested only once it is back.
+    fenced = (h for h in seen.usable if h in rows and rows[h].state is HostState.FENCED)
+    yield from _ask("spares", [host for host in fenced if not rows[host].awaits_diagnosis])
     back = [h for h in seen.usable if h not in seen.working or not seen.has_lost_its_pod(h)]
     back += [host for host in vacated if not seen.why_closed(host)]
     for reason in sorted({reason for host in back for reason in seen.evictions(host)}):
