@@ -200,3 +200,43 @@ def test_the_checkpoint_of_a_replica_that_was_asked_to_save_is_looked_for_too():
     site.lose_agent("h3")
     site.wait(10)
     assert site.state.plans[0].restore == site.saved
+
+
+class Telling(WithAFolder):
+    """Each host adds the fields in `tells` to its heartbeats."""
+
+    def __init__(self):
+        super().__init__()
+        self.tells = {}
+
+    def _beat(self, host):
+        return replace(super()._beat(host), **self.tells.get(host, {}))
+
+
+@pytest.mark.parametrize("cause", ["an operator", "a verdict"])
+@pytest.mark.parametrize("listing_s", [5, 1000])
+def test_no_plan_names_what_a_deaf_writer_may_thin_until_a_look_has_marked_it(cause, listing_s):
+    site = Telling.training()
+    site.saved, site.listing_s = Checkpoint(0, 500), listing_s
+    site.tells["h0"] = {"checkpoint": site.saved, "may_thin": True}
+    site.wait(1)
+    if cause == "an operator":
+        site.ask(records.FullRestart("asked"))
+    else:
+        site.break_gpu("h1", "h3")
+    assert site.looks and not site.looked and not site.state.plans
+    site.wait(min(listing_s, site.job.policy.join_timeout_s) + 1)
+    assert site.state.plans[0].restore == site.saved
+
+
+@pytest.mark.parametrize("step", [10, 20])
+def test_a_rollback_waits_for_a_list_that_is_as_new_as_the_ledgers_checkpoint(step):
+    """Its writer prunes by that checkpoint, of which another host may have told first."""
+    site = Telling.training()
+    site.tells = {"h0": {"kept": (30, 20, 10)}, "h3": {"checkpoint": Checkpoint(0, 40)}}
+    site.wait(3)
+    site.ask(records.FullRestart("a spike", step))
+    assert not site.state.plans
+    site.tells["h0"] = {"kept": (40, 30, 20)}
+    site.wait(2)
+    assert [plan.restore for plan in site.state.plans] == [Checkpoint(0, 20)] * (step == 20)

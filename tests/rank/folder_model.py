@@ -110,6 +110,9 @@ class MemoryDisk(Disk):
 
         return list(self._do(False, listing))
 
+    def has(self, path):
+        return self._do(False, self.files.__contains__, path)
+
     def create(self, path, write):
         write(data := io.BytesIO())
         is_private = self._is_alone and path.endswith("/choice")

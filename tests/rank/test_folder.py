@@ -526,3 +526,65 @@ def test_nothing_from_before_a_rollback_is_pruned_or_loaded(tmp_path):
     rebooted.save(30, 40).ranks[0].prune(replace(rebooted.view, recorded=Checkpoint(1, 40)), 1)
     left = sorted(str(path.relative_to(tmp_path)) for path in tmp_path.glob("*/step-*"))
     assert left == [*(f"lineage-0/step-{step}" for step in (10, 20, 30)), "lineage-1/step-40"]
+
+
+@pytest.mark.parametrize("after_calls", range(1, 16))
+def test_a_failed_save_is_not_cleared_once_a_former_writer_has_completed_and_told_of_it(
+    tmp_path, after_calls
+):
+    job, calls, told = Lineage(tmp_path, 1).save(10).save(20, shards=[1]), count(1), set()
+
+    def wake_the_former_writer():
+        if next(calls) == after_calls:
+            with suppress(FileNotFoundError):
+                job.save(20, shards=[0])
+                told.add(Checkpoint(0, 20))  # by its vote
+            told.add(job.ranks[1].latest_complete(job.view))
+
+    class Paused(Disk):
+        def names(self, folder):
+            return (super().names(folder), wake_the_former_writer())[0]
+
+        def remove(self, path):
+            wake_the_former_writer(), super().remove(path)
+
+    Folder(Paused(tmp_path), TWO_STAGES, 0).clear_failed(job.view, 30)
+    for epoch, named in enumerate(told, 1):
+        again = Lineage(tmp_path, 1, **restart(epoch, restore=named))
+        assert again.read(0) == again.read(1) == b"1 %d" % named.step
+
+
+def test_a_failed_save_is_cleared_from_a_folder_that_has_no_room_for_a_name(tmp_path, monkeypatch):
+    def no_room(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    job = Lineage(tmp_path, 1).save(10).save(20, shards=[1])
+    monkeypatch.setattr("os.link", no_room)
+    job.ranks[0].clear_failed(job.view, 30)
+    assert kept(tmp_path) == ["lineage-0/step-10"]
+
+
+@pytest.mark.parametrize("more", [[40], [40, 50, 60, 70]], ids=["just then", "cut off"])
+def test_what_a_rollback_may_name_stays_until_the_ledger_has_recorded_a_later_one(tmp_path, more):
+    job = Lineage(tmp_path, 1).save(10, 20, 30)
+    offered = job.ranks[0].kept(job.view, 3)
+    assert job.save(*more).prune(Checkpoint(0, 30), keep=3)
+    for epoch, step in enumerate(offered, 1):
+        assert rolled_back(tmp_path, Checkpoint(0, step), epoch).read() == b"1 %d" % step
+    job.prune(Checkpoint(0, more[-1]), keep=3)
+    assert len(kept(tmp_path)) == 3
+
+
+@pytest.mark.parametrize("every_s", [10, 100, 299, 1000])
+def test_a_writer_says_so_a_checkpoint_before_it_saves_one_that_it_may_thin(tmp_path, every_s):
+    now_s, said = [0], []
+    writer = Lineage(tmp_path, 1, Shape(1, 1), clock=lambda: now_s[0])
+    view = replace(writer.view, recorded=Checkpoint(0, 1))
+    for step in range(1, 10 + 2000 // every_s):
+        now_s[0] += every_s
+        said += [step] * writer.ranks[0].may_thin(view)
+        writer.save(step, shards=[0])
+    writer.prune(view.recorded, keep=1)
+    gone = [at for at in range(1, step) if not (tmp_path / f"lineage-0/step-{at}").exists()]
+    assert 2 < min(said) < min(gone) and {*gone} <= {*said}
+    assert not writer.ranks[0].may_thin(replace(view, recorded=Checkpoint(0, step)))

@@ -45,6 +45,10 @@ class Disk:
         except FileNotFoundError:
             return []
 
+    def has(self, path: str) -> bool:
+        """A listing may lag behind another host's write, where a look-up by name does not."""
+        return (self.root / path).exists()
+
     def create(self, path: str, write: Stream) -> None:
         """Leaves a file that is already there as it is. The data is never held in memory."""
         with self._written(path, write) as temporary:

@@ -10,6 +10,7 @@
     lineage-2/step-20/shared-3 the means of the metrics that were shared just after that step
     lineage-2/step-20/next-3   the inputs and the sketch of its writer's next gradient
     lineage-2/step-20/late-7-3 what replica 7 had done by then, since its last batch that counted
+    lineage-2/cleared-30       the intent again: that save has failed, and must not count any more
     lineage-2/late/7-3/24-5    the same as of now, by generation 5; that batch was in step 24
     lineage-2/parent/shard-3   hard links to that checkpoint's files, which its owner may prune
     lineage-2/views/7          the latest views of the lineage, which fence replaced writers

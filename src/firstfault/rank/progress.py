@@ -64,3 +64,6 @@ class Progress(Struct, frozen=True, array_like=True, gc=False):
     attempt_s: float = 0.0  # as `step_computed_s`, for the latest passes that it has ended
     by_batch: bool = False  # its script reads data by the batch's number, whichever replica it is
     kept: tuple[int, ...] = ()  # the steps that a rollback may name, the latest first
+    may_thin: bool = (
+        False  # it may delete the checkpoints that it tells of, unless a look marks them
+    )

@@ -3,6 +3,9 @@
 Only the folder knows which are kept, so the rank that prunes tells of them. The plan names a step
 of the latest lineage that has saved, and the ranks look for it among all that led to that lineage.
 From then on the ledger holds that checkpoint as the job's, so a fault cannot undo the rollback.
+
+That rank spares what it would have listed as of the ledger's checkpoint. So whatever is in a list
+that reaches as far will still be there, however late the rank hears of the plan.
 """
 
 from msgspec.structs import replace
@@ -21,6 +24,16 @@ def kept(state: JobState, roster: Roster) -> tuple[int, ...]:
     lineage, beats = state.view.lineage, roster.beats.standing
     told = (beats[host] for host in state.writers if state.running and host in beats)
     return max((beat.kept for beat in told if beat.kept and beat.epoch >= lineage), default=())
+
+
+def why_wait(plan: Plan, state: JobState, roster: Roster) -> str:
+    """Why the list that allowed a rollback may be out of date."""
+    recorded, passed = state.checkpoint, roster.passed_over
+    if not (plan.is_rollback and plan.restore and recorded and plan.restore < recorded):
+        return ""
+    step = passed.step if passed and passed.checkpoint == recorded else recorded.step
+    is_stale = max(kept(state, roster), default=step) < step
+    return f"no rank has told what it keeps, since step {step} was saved" if is_stale else ""
 
 
 def to(step: int, restart: Plan | Hold, state: JobState, roster: Roster) -> Plan | Hold:

@@ -5,7 +5,8 @@ checkpoint is from before the plan, with no clock:
 
 - Another host has seen it there. While a writer is silent, other hosts' agents are asked to look.
   A plan waits for one look to end, unless every writer has been heard since its verdict or request.
-  A coordinator that hears no host learns of no look, so it makes no such plan.
+  A coordinator that hears no host learns of no look, so it makes no such plan. A plan also waits
+  for one if a writer says that it may thin its checkpoints, since it spares what a look has marked.
 - Its writers had ended. Each signs its checkpoint, and a plan that follows a reboot lists those
   whose agents have said so. A host that is silent may be running still, so it is not listed.
 """
@@ -22,25 +23,30 @@ from firstfault.wire.messages import Ask, Heartbeat
 
 LOOKERS = 3  # at a time, and in turn, since a host may lack the mount
 LOOK_BEATS = 4  # for an ask to go out, and the heartbeat with its answer to come back
+FRESH_LOOK_S = 300.0  # well within the time after a mark for which `rank.thinning` spares all
 
 
 class Lookouts:
     def __init__(self, state: JobState, roster: Roster) -> None:
         self._state, self._roster = state, roster
         self._asked_at_s, self._turn = -inf, 0
+        self._marking_since_s = inf  # it has asked for looks for a writer that may thin
 
     def asks(self, now_s: float) -> list[Send]:
         state, roster = self._state, self._roster
         is_due = now_s - self._asked_at_s >= roster.timing.heartbeat_s
         if not (is_due and state.running and state.job.elastic):
             return []
-        if all(
+        thinners, since_s, self._marking_since_s = self._thinners(), self._marking_since_s, inf
+        if not thinners and all(
             roster.is_heard(host, now_s) or not state.runs_ranks(host) for host in state.writers
         ):
             return []
         path = self._path()
         heard = [host for host in state.known if path and roster.is_heard(host, now_s)]
         self._asked_at_s, self._turn = now_s, self._turn + LOOKERS
+        if thinners and heard:
+            self._marking_since_s = min(since_s, now_s)
         turns = range(self._turn, self._turn + min(LOOKERS, len(heard)))
         return [Send(heard[at % len(heard)], Ask(look_in=path)) for at in turns]
 
@@ -48,8 +54,18 @@ class Lookouts:
         """Why a full restart that has been due since then might not name the last checkpoint."""
         if self._state.job.elastic and self._roster.is_deaf(now_s):
             return "no host is heard, and one may have saved a later checkpoint"
+        is_patient = now_s - self._marking_since_s < self._state.job.policy.join_timeout_s
+        thinners = self._thinners()
+        if thinners and is_patient and self._path() and self._looked_s(now_s) > FRESH_LOOK_S:
+            return f"{name_hosts(thinners)} may delete the checkpoint, until another host marks it"
         silent = self._awaited(since_s, now_s)
         return f"{name_hosts(silent)} may have just saved a checkpoint" if silent else ""
+
+    def _thinners(self) -> list[str]:
+        beats = self._roster.beats.standing
+        return sorted(
+            host for host in self._state.writers if host in beats and beats[host].may_thin
+        )
 
     def _awaited(self, since_s: float, now_s: float) -> list[str]:
         """The writers that have been silent since then, with no look made in all that silence."""

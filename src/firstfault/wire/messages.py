@@ -150,6 +150,7 @@ class Heartbeat(Struct, frozen=True, array_like=True, gc=False, tag="heartbeat")
     sums_through_host: bool = False  # as in `Progress`
     by_batch: bool = False  # as in `Progress`
     kept: tuple[int, ...] = ()  # as in `Progress`
+    may_thin: bool = False  # as in `Progress`
 
 
 class PackedJob(Struct, frozen=True, array_like=True):

@@ -142,6 +142,7 @@ class Pulse:
             sums_through_host=any(at.sums_through_host for at in current),
             keeps_batch=any(at.keeps_batch for at in current),
             kept=max([at.kept for at in current], default=()),
+            may_thin=any(at.may_thin for at in current),
             by_batch=any(at.by_batch for at in current),
             standing_by=tuple(sorted(standing_by)),
         )

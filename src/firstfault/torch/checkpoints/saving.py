@@ -280,7 +280,7 @@ class Checkpoints:
             with self._reporting("no checkpoint can be saved"):
                 self._folder.claim(view)
                 self._has_claimed = True
-                self._runtime.position.publish(kept=self._folder.kept(view, self._keep))
+                self._tell_of_kept(view)
         if steps >= STEPS_UNTIL_CLAIMED and not self._is_shared:
             with self._starting(view):
                 self._folder.check_shared(view, self._assignment.generation)
@@ -350,12 +350,12 @@ class Checkpoints:
         self._end_task()
         self.slicing.wait()
         self._is_at_an_end = False
-        self._prune(view)
+        self._prune(view, has_ended=True)
         deadline_s = time.monotonic() + RECORD_WAIT_S
         while self._awaits_ledger and not self.trouble and time.monotonic() < deadline_s:
             time.sleep(RECORD_POLL_S)
             if self._can_prune_further():
-                self._prune(view)
+                self._prune(view, has_ended=True)
 
     def close(self) -> None:
         if self._task.is_alive():
@@ -459,6 +459,9 @@ class Checkpoints:
             self.slicing.has_left_files = False
             with suppress(OSError, Unusable):
                 self._folder.clear_failed(view, step, only_own=not self.trouble)
+        if self._keep and self._leads():
+            with suppress(OSError, Unusable):  # nor can it then prune
+                self._runtime.position.publish(may_thin=self._folder.may_thin(self._ordered()))
         failure = f"the checkpoint of step {step} was not saved"
         with suppress(_Needless), self._reporting(failure), self._unless_pruned(view, step):
             generation, host = self._assignment.generation, self._assignment.host
@@ -478,7 +481,12 @@ class Checkpoints:
     def _tell_of(self, view: View, step: int) -> None:
         if passed_over := self._folder.passed_over(view, step):
             self._runtime.position.publish(passed_over=passed_over)
+        if step == self._saved_step:  # a rollback waits for a list that has it
+            self._tell_of_kept(view)
         self._runtime.tell(self._runtime.driver.found, Checkpoint(view.lineage, step))
+
+    def _tell_of_kept(self, view: View) -> None:
+        self._runtime.position.publish(kept=self._folder.kept(view, self._keep))
 
     def _leads(self) -> bool:
         """One of the writers claims and prunes."""
@@ -488,16 +496,16 @@ class Checkpoints:
         """The agent's view, whose `recorded` is newer than that of the rank's own."""
         return read_view(Path(self._assignment.run_dir))
 
-    def _prune(self, view: View) -> None:
+    def _prune(self, view: View, has_ended: bool = False) -> None:
         self._awaits_ledger = False
         if self._leads():
             with suppress(OSError, Unusable):  # the next save tries again
-                self._runtime.position.publish(kept=self._folder.kept(view, self._keep))
+                self._tell_of_kept(view)
                 ordered = self._ordered()
                 if (ordered.ledger, ordered.lineage) == (view.ledger, view.lineage):
                     self._pruned_by = ordered.recorded
                     keep = 2 if self._keep == 1 and self._is_at_an_end else self._keep
-                    self._awaits_ledger = self._folder.prune(ordered, keep)
+                    self._awaits_ledger = self._folder.prune(ordered, keep, has_ended)
 
     def _can_prune_further(self) -> bool:
         with suppress(OSError):
