@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from firstfault.job.view import Checkpoint
 from firstfault.rank.folder import Folder
-from firstfault.rank.lineages import Lineages
+from firstfault.rank.lineages import Lineages, folder_of
 from tests.rank.folder_model import Broken, Model, World
 
 A_RESTART = World(shards=1, saves=((3, 2),))
@@ -14,6 +14,12 @@ A_RERUN_THAT_RESTARTS = World(shards=1, saves=((2,), (1, 0)))
 A_RESTART_BESIDE_A_RERUN = World(shards=1, saves=((0, 1), (1,)))
 A_RERUN_THAT_DOES_NOT_FIT = World(shards=2, saves=((1,), (0,)), misfit=True)
 ALL_AT_ONCE = World(shards=2, saves=((3, 2, 2), (2, 2)), every_read=True)
+A_RESTART_IN_SLICES = World(shards=1, saves=((2, 0),), slices=True)
+A_RERUN_IN_SLICES = World(shards=1, saves=((2,), (0,)), slices=True)
+A_FORMER_WRITER = World(shards=1, saves=((2, 0),), former=True)
+A_FORMER_WRITER_OF_SLICES = World(shards=1, saves=((2,),), former=True, slices=True)
+A_DEAF_WRITER = World(shards=1, saves=((8, 0),), is_deaf=True)
+A_ROLLBACK = World(shards=1, saves=((4, 0),), keep=2, rolls_back=True)
 
 
 @pytest.mark.parametrize(
@@ -30,6 +36,23 @@ def test_no_order_loses_a_checkpoint_or_loads_a_zombies(world, reached):
     model = Model(world)
     assert model.exhaust() > 1000
     assert reached <= model.reached
+
+
+@pytest.mark.parametrize(
+    ("world", "reached"),
+    [
+        (A_RESTART_IN_SLICES, {"a restart loads", "a failed save"}),
+        (A_RERUN_IN_SLICES, {"a rerun loads", "a second choice"}),
+        (A_FORMER_WRITER, {"a restart loads", "a failed save"}),
+        (A_FORMER_WRITER_OF_SLICES, {"a failed save"}),
+        (A_DEAF_WRITER, {"a restart loads", "a zombie saves"}),
+        (A_ROLLBACK, {"a restart loads", "a zombie saves"}),
+    ],
+)
+def test_nor_does_any_with_slices_a_former_writer_thinning_or_a_rollback(world, reached):
+    model = Model(world)
+    assert model.exhaust() > 500
+    assert {"a prune", *reached} <= model.reached
 
 
 def test_nor_does_any_sampled_order_of_reads_in_a_larger_world():
@@ -71,6 +94,42 @@ class PrunesItsParent(Folder):
             self._disk.remove(f"lineage-{origin.lineage}/step-{origin.step}")
 
 
+class LinksNoSlices(Folder):
+    def _link_slices(self, source, target):
+        pass
+
+
+class TrustsItsFirstLookAtSlices(Folder):
+    def hold_slices(self, view, step, names):
+        pass
+
+
+class ClearsWithNoMark(Folder):
+    def _clear(self, own, checkpoint):
+        self._disk.remove(folder_of(checkpoint))
+
+
+class ClearsWithNoSecondLook(Folder):
+    def _clear(self, own, checkpoint):
+        self._disk.link(f"{own.folder}/intent", f"{own.folder}/cleared-{checkpoint.step}")
+        self._disk.remove(folder_of(checkpoint))
+
+
+class ThinsInSilence(Folder):
+    def may_thin(self, view):
+        return False
+
+
+class LooksAndLeavesNoMark(Folder):
+    def latest_complete(self, view, marks=False):
+        return super().latest_complete(view)
+
+
+class PrunesWhatItHasListed(Folder):
+    def prune(self, view, keep):
+        return super().prune(view, keep, has_ended=True)
+
+
 @pytest.mark.parametrize(
     ("folder", "world", "harm"),
     [
@@ -80,6 +139,13 @@ class PrunesItsParent(Folder):
         (LinksNoParent, A_RERUN_THAT_RESTARTS, "job 1 failed|a further run"),
         (HasNoIntent, World(shards=2, saves=((1,), (0,))), "different checkpoints"),
         (PrunesItsParent, A_RERUN, "not its own"),
+        (LinksNoSlices, A_RESTART_IN_SLICES, "lacks its slice"),
+        (TrustsItsFirstLookAtSlices, A_FORMER_WRITER_OF_SLICES, "lacks its slice"),
+        (ClearsWithNoMark, A_FORMER_WRITER, "not on the disk|failed"),
+        (ClearsWithNoSecondLook, A_FORMER_WRITER, "not on the disk|failed"),
+        (ThinsInSilence, A_DEAF_WRITER, "not on the disk|failed"),
+        (LooksAndLeavesNoMark, A_DEAF_WRITER, "not on the disk|failed"),
+        (PrunesWhatItHasListed, A_ROLLBACK, "not on the disk|failed"),
     ],
 )
 def test_a_planted_bug_is_found(folder, world, harm):

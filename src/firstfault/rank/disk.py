@@ -63,6 +63,9 @@ class Disk:
             self.link(temporary, f"{folder}/{name}", syncs=False)
         return name
 
+    def open_added(self, path: str) -> BinaryIO:
+        return (self.root / path).open("rb")
+
     def replace(self, path: str, write: Stream) -> None:
         """A reader finds the old file or the new one, and never none."""
         with self._written(path, write) as temporary:
