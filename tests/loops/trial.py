@@ -207,6 +207,7 @@ class Trial:
     def check_few_repeats(self, forwards, overflown):
         """Each twin repeats one batch as a loop begins, and one twin does after a checkpoint.
 
+        From five replicas on, two may run one batch there instead, as a control.
         Any more takes a fault, or a false alarm that the log names.
         """
         recipe, checks = self.recipe, [note for note in forwards if note.is_a_check]
@@ -216,6 +217,9 @@ class Trial:
         due = dict.fromkeys(saved, 1) | dict.fromkeys(calibrated, math.inf)
         passes = Counter((note.number, note.process) for note in checks)
         twins = Counter(number for number, _ in {(note.number, note.replica) for note in checks})
+        for number in saved if recipe.replicas >= 5 else ():
+            if len({note.batch for note in checks if note.number == number}) == 1:
+                due[number] = max(due[number], 2)
         more = {number for (number, _), times in passes.items() if times > 1}
         more = (
             more | {number for number in twins if twins[number] > due.get(number, 0)}
