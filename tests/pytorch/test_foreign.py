@@ -107,9 +107,9 @@ def test_an_export_is_whole_at_every_line_of_the_next_and_the_latest_stands(tmp_
     def begun(root, epoch):
         turns, turn = Lineage(root, 1).ranks[0], Turn(0, epoch, 13, 1)
         data = root / f"export/firstfault-1-{turn}.0"
-        metadata = dcp.save({"step": epoch}, checkpoint_id=data)
+        dcp.save({"step": epoch}, checkpoint_id=data)
         takes = SimpleNamespace(job_name="job", take_turn=turns.take_turn, turns_at=turns.turns_at)
-        return partial(place, data, metadata, turn, Exports(takes))
+        return partial(place, data, turn, Exports(takes))
 
     def exported(root):
         return foreign(root / "export", batches=0).course().step

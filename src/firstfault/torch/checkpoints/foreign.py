@@ -9,7 +9,6 @@ import re
 import secrets
 import shutil
 from collections.abc import Callable, Mapping, Sequence
-from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -115,19 +114,23 @@ def export(
     unused = course.unused()
     counts = {names.STEP: int(course.step), names.BATCHES: unused.number(len(unused.skipped))}
     tree = counts | _kept_apart(names.named(state), job, shard)
-    metadata = dcp.save(tree, checkpoint_id=folder / name)
-    placed = [not shard and place(folder / name, metadata, turn, exports)]
+    dcp.save(tree, checkpoint_id=folder / name)
+    placed = [not shard and place(folder / name, turn, exports)]
     dist.broadcast_object_list(placed, group_src=0)
     return placed[0]
 
 
-def place(data: Path, metadata: Any, turn: Turn, exports: Exports) -> bool:
+def place(data: Path, turn: Turn, exports: Exports) -> bool:
     """Until one rename makes that subfolder the export, the one before stays whole."""
     folder, disk = data.parent, Disk(data.parent.parent)
+    try:
+        # Under PyTorch 2.11, what `dcp.save` returns does not say where the tensors lie.
+        metadata = pickle.loads((data / METADATA).read_bytes())
+        disk.sync(f"{folder.name}/{data.name}/{METADATA}")
+    except FileNotFoundError:  # a later turn has taken it away
+        return False
     for each in metadata.storage_data.values():
         each.relative_path = f"{data.name}/{each.relative_path}"
-    with suppress(FileNotFoundError):  # a later turn has taken it away, and then this one fails
-        disk.sync(f"{folder.name}/{data.name}/{METADATA}")
     if not exports.write(folder / METADATA, turn, partial(pickle.dump, metadata)):
         return False
     disk.sync(f"{folder.name}/{METADATA}")
