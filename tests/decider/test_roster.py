@@ -138,3 +138,16 @@ def test_a_spare_that_took_longer_than_a_reconnection_was_away():
     roster = roster_that_heard_h0_until(now_s)
     roster.hear("s0", BEAT, 0, now_s)
     assert not roster.is_ready_spare("s0", STATE, STATE.job, now_s)
+
+
+@pytest.mark.parametrize("stays", [True, False])
+def test_a_spare_that_is_back_is_ready_only_if_it_stays(stays):
+    """One heartbeat vouches for longer than a host may be silent."""
+    roster = roster_that_lost_h1(until_s=10)
+    ready = []
+    for tenth in range(101, 140):
+        roster.hear("h0", BEAT, 0, tenth / 10)
+        if stays or tenth <= 104:
+            roster.hear("h1", BEAT, 0, tenth / 10)
+        ready.append(roster.is_ready_spare("h1", STATE, STATE.job, tenth / 10))
+    assert any(ready) == ready[-1] == stays

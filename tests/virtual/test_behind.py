@@ -92,7 +92,6 @@ def dies_behind(kind, target, pass_s, until_s):
         return outcome_of(scene(lost, job=job, timing=timing, duration_s=85)).verdicts
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is dated when it is read")
 @pytest.mark.parametrize(
     ("host", "pass_s", "until_s"), [("h3", 30, 62), ("h3", 12, 999), ("h4", 12, 999)]
 )

@@ -13,7 +13,6 @@ from tests.virtual.scenes import fault, scene
 JOB = {"tp": 1, "pp": 4, "dp": 3, "spares": 4, "hosts_per_rack": 4}
 TIMING = {"step_s": 3.0, "collective_timeout_s": 600.0, "resync_s": 15.0}
 AT_S = 13.0
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="any lapse nearby counts")
 
 
 def noted(*faults):
@@ -23,7 +22,6 @@ def noted(*faults):
     return [set(x.hosts) for x in made if isinstance(x, Note) and x.topic == SHARED]
 
 
-@OPEN
 @pytest.mark.parametrize("late_s", [1.0, 3.0])
 @pytest.mark.parametrize("kind", ["host_crash", "nic_down"])
 def test_a_neighbour_whose_heartbeats_are_only_late_did_not_drop_out(monkeypatch, kind, late_s):
@@ -40,13 +38,12 @@ def test_a_neighbour_whose_heartbeats_are_only_late_did_not_drop_out(monkeypatch
     assert noted(fault(kind, "h5", at_s=AT_S)) == []
 
 
-@OPEN
 def test_nor_did_one_that_cannot_reach_a_host_that_died_elsewhere():
     elsewhere = fault("host_crash", "h2", id="elsewhere", at_s=AT_S + 2)
     assert noted(fault("host_crash", "h5", at_s=AT_S), elsewhere) == []
 
 
-@pytest.mark.parametrize("pass_s", [0.0, 2.2, pytest.param(6.0, marks=OPEN)])
+@pytest.mark.parametrize("pass_s", [0.0, 2.2, 6.0])
 def test_a_dead_racks_note_leaves_out_the_hosts_that_cannot_reach_it(pass_s):
     with behind(pass_s, from_s=5.0):
         notes = noted(fault("switch_down", "rack1", at_s=AT_S))

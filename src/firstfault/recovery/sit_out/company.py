@@ -1,18 +1,26 @@
 """Whether a host that dropped out went alone. If a neighbour went too, their switch is to blame.
 
 A replica sits out for the first of its hosts that is found to be away, and the rest are then looked
-at no further. So only hindsight can tell. Each *lapse* is a host's missed heartbeats, its port that
-is down, or a path that probes or the job's connections fail on. A lapse of a neighbour's that does
-not involve the host shows that the trouble was not the host's alone.
+at no further. So only hindsight can tell, from each host's *lapses*. A neighbour's shows that the
+trouble was not the host's alone:
+
+| The neighbour | Counts |
+|---|---|
+| `away`: its port is down, its connections stick, or it and its kernel are silent | Always |
+| `unreached`: it is heard, and a probe of it fails | If that prober cannot reach the host either |
+| `mute`: only its agent is shown to be silent | If no more is shown of the host, as in a freeze |
+
+A neighbour's own failed probes show nothing, since their targets may be dead.
 
 Only hosts that have dropped out before are followed, so a healthy job costs nothing.
 """
 
 from collections import deque
 from collections.abc import Iterator
+from typing import Literal, NamedTuple
 
 from firstfault.effects import Send
-from firstfault.observe.reach import OVERDUE_BEATS
+from firstfault.observe.polls import WITNESSES_NEEDED
 from firstfault.observe.roster import Roster
 from firstfault.recovery.state import JobState
 from firstfault.wire.messages import Ask
@@ -23,15 +31,19 @@ MAX_LAPSES = 4096
 MAX_PROBERS = 2
 LONGEST_WAIT_S = 30.0  # from a lapse until its replica sits out, as when a group does not form
 
-Ends = frozenset[str]  # one host, or the two of a path
+
+class _Lapse(NamedTuple):
+    host: str
+    kind: Literal["away", "unreached", "mute"]
+    by: str = ""  # the path's other end, if one shows it
 
 
 class Company:
     def __init__(self, state: JobState, roster: Roster) -> None:
         self._state, self._roster = state, roster
         self._followed: dict[str, list[str]] = {}  # with their neighbours, the latest last
-        self._lapses: deque[tuple[Ends, float]] = deque(maxlen=MAX_LAPSES)  # with their starts
-        self._open: set[Ends] = set()
+        self._lapses: deque[tuple[_Lapse, float]] = deque(maxlen=MAX_LAPSES)  # with their starts
+        self._open: set[_Lapse] = set()
 
     @property
     def hindsight_s(self) -> float:
@@ -47,8 +59,8 @@ class Company:
     def look(self, now_s: float) -> list[Send]:
         """Whoever has just failed to reach a followed host is asked to try its neighbours."""
         found = dict(self._lapsing(now_s))
-        new = [ends for ends in found if ends not in self._open]
-        self._lapses.extend((ends, now_s - found[ends]) for ends in new)
+        new = [lapse for lapse in found if lapse not in self._open]
+        self._lapses.extend((lapse, now_s - found[lapse]) for lapse in new)
         self._open = set(found)
         asks: list[Send] = []
         for host, neighbours in self._followed.items() if new else ():
@@ -57,33 +69,47 @@ class Company:
             asks += (
                 Send(by, Ask(check=tuple(each for each in neighbours if each != by)))
                 for by in failing
-                if frozenset((host, by)) in new
+                if any((lapse.host, lapse.by) == (host, by) for lapse in new)
             )
         return asks
 
     def of(self, host: str, at_s: float) -> list[str]:
         """The neighbours that went with it, in the outage that it was in at that time."""
-        own = (s for ends, s in self._lapses if host in ends and 0 <= at_s - s <= LONGEST_WAIT_S)
+        own = (s for x, s in self._lapses if x.host == host and 0 <= at_s - s <= LONGEST_WAIT_S)
         from_s, to_s = max(own, default=at_s) - self.hindsight_s, at_s + self.hindsight_s
-        others = (ends for ends, s in self._lapses if host not in ends and from_s <= s <= to_s)
-        return sorted(frozenset[str]().union(*others).intersection(self._neighbours(host)))
+        lapses = [lapse for lapse, s in self._lapses if from_s <= s <= to_s]
+        shown = [x for x in lapses if x.host == host and x.kind != "mute"]
 
-    def _lapsing(self, now_s: float) -> Iterator[tuple[Ends, float]]:
+        def counts(lapse: _Lapse) -> bool:
+            if lapse.kind == "unreached":
+                return any(each.by == lapse.by for each in shown)
+            return lapse.by != host and (lapse.kind == "away" or not shown)
+
+        return sorted({x.host for x in lapses if counts(x)}.intersection(self._neighbours(host)))
+
+    def _lapsing(self, now_s: float) -> Iterator[tuple[_Lapse, float]]:
         """Each with its age, as far as that is known."""
         roster = self._roster
         if not self._state.job.elastic:  # it never sits out, and only its connections tell
-            yield from ((frozenset(path), 0.0) for path in roster.stuck_paths())
+            for one, other in roster.stuck_paths():
+                yield from ((_Lapse(one, "away", other), 0.0), (_Lapse(other, "away", one), 0.0))
         near = (each for host, others in self._followed.items() for each in (host, *others))
+        unanswered = roster.unanswered_by(now_s) if self._followed else {}
         for host in filter(roster.beats.__contains__, dict.fromkeys(near)):
-            beat, silent_s = roster.beats[host], roster.silent_s(host, min(now_s, roster.read_to_s))
-            if silent_s >= OVERDUE_BEATS * roster.timing.heartbeat_s:
-                yield frozenset([host]), silent_s
-            elif beat.unplugged:
-                yield frozenset([host]), 0.0
-            own = ((probe.host, probe) for probe in beat.probes)
-            for far, probe in (*own, *roster.probes_of(host, now_s).items()):
-                if probe.result == "silent":
-                    yield frozenset((host, far)), probe.for_s
+            silent_s = roster.silent_s(host, min(now_s, roster.read_to_s))
+            is_silent = silent_s > roster.patience_s
+            if is_silent:
+                is_gone = len(unanswered.get(host, ())) >= WITNESSES_NEEDED
+                yield _Lapse(host, "away" if is_gone else "mute"), silent_s
+            elif roster.beats[host].unplugged:
+                yield _Lapse(host, "away"), 0.0
+            for by, probe in roster.probes_of(host, now_s).items():
+                if probe.result != "silent" or roster.beats[by].unplugged:
+                    continue
+                if probe.kernel_answers:
+                    yield _Lapse(host, "mute", by), probe.for_s
+                else:
+                    yield _Lapse(host, "away" if is_silent else "unreached", by), probe.for_s
 
     def _neighbours(self, host: str) -> list[str]:
         """In the job's list, which goes rack by rack, and in its replicas, as after a swap."""
