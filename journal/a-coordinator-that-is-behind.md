@@ -106,9 +106,14 @@ silence. So `unreachable_host` names early those of the rack that have been prob
 waits for company. With 20 s passes that end 23 s after the fault, three hosts were named 2 s before the fourth, and no verdict named
 the switch. Making an early verdict wait would delay every lone host's by the backlog, so we left it as an expected failure.
 
-**The first two mends are taken back, and are in 201effc2.** With the first, `test_its_replica_sits_out_and_restarts_only_while_it_has_yet_to_start_a_rank`
-sees three sit-outs and plans where it allows two. We have not found why. The second did not cause that, but has not been through the tests of
-real processes. Their tests stay, as expected failures. The stricter `blame` stays too.
+We looked at it again. To ask that a rack-mate is shown to answer would settle the case in the test, where three hosts are named first. But the run
+named one host first, and every lone dead host looks like that. So each would wait for one more round of probes, and both verdicts are true as they are.
+
+**The first two mends were taken back once.** With the first, `test_its_replica_sits_out_and_restarts_only_while_it_has_yet_to_start_a_rank`
+saw three sit-outs and plans where it allows two. We guessed that the false note had hidden a count of upsets. It had not. The third was a *refill*, which gave
+the starved host its place again 0.03 s after a note that it had fallen silent. That host's agent had woken for 0.25 s. A spare that returns is ready 2 s after
+its return, and a heartbeat vouches for it for 2 s, so it was ready for 0.25 s, though unheard for 1.75 s by then. Whether a coordinator looked in that window was
+luck, and one record less in the ledger changed it. The 2 s now count only while the host is heard. The test is as it was.
 
 ## A bundle of one moment
 

@@ -809,7 +809,7 @@ and have not proved it. Urgent batches fell from 195,767 to 56,538, and their ty
 `benchmarks/largest_mix.toml` ran on main as of `c07c8943` with the harness of `bc46e1a5`, and 66 machines for hosts, so 249 ranks to a core. Every check held, and `sim merge` took 6.6 minutes on 3.7 GB. There were 18 sit-outs, one for each fault that needs one.
 
 **One verdict was false, and the checker did not see it.** Two seconds after a wait for storage ended, seven ranks of that host were named as stuck in a sum that the eighth had finished 0.0 s before, and the replica was replaced. `blame` then let a verdict name the host of any fault,
-and the scenario allows a plan for such a wait. The rule is mended, and has not run at this size since. A dead rack got two verdicts, 15 s apart. One dead host's provisional verdict was dismissed and made again. Four lone dead hosts or ports were each noted as a shared outage with sound neighbours. [All three are traced](a-coordinator-that-is-behind.md#three-finds-at-131072-ranks), and are still open.
+and the scenario allows a plan for such a wait. The rule is mended, and has not run at this size since. A dead rack got two verdicts, 15 s apart. One dead host's provisional verdict was dismissed and made again. Four lone dead hosts or ports were each noted as a shared outage with sound neighbours. [All three are traced](a-coordinator-that-is-behind.md#three-finds-at-131072-ranks), and the last two mended.
 
 **Each kind's mean and worst, in seconds**
 
