@@ -77,6 +77,7 @@ These twenty decisions shape the product most.
 - [Planned moves: giving up a seat before leaving](planned-moves.md)
 - [Resizing a running job](resizing.md)
 - [Rolling back, and deleting nothing](rolling-back.md)
+- [Rolling out new code: built, and not released](rolling-out.md)
 
 ## The step and PyTorch
 
@@ -133,6 +134,7 @@ These twenty decisions shape the product most.
 - [The kernel confines a rehearsal](the-kernel-confines-a-rehearsal.md)
 - [An elastic job whose script never joins](an-elastic-job-with-no-join.md)
 - [Kubernetes: identity, certificates, addresses and a pod's end](kubernetes.md)
+- [A host's key under the Helm chart](keys-under-the-chart.md)
 
 ## The ledger and the evidence store
 
@@ -191,6 +193,7 @@ These twenty decisions shape the product most.
 - [Running the tests of real processes side by side](tests-side-by-side.md)
 - [Checks that changed for 0.3.0](checks-that-changed-for-0.3.0.md)
 - [Making CI steady](steady-ci.md)
+- [Wider lanes for tests that fill theirs](lanes-by-headroom.md)
 - [Starting the longest tests first](longest-tests-first.md)
 - [The transformer tests on crowded cores](transformer-tests-on-crowded-cores.md)
 - [Errors that look like sound jobs](errors-that-look-like-sound-jobs.md)
@@ -203,6 +206,7 @@ These twenty decisions shape the product most.
 ## Runs at full size
 
 - [Where the time goes](where-the-time-goes.md)
+- [The largest job once more](the-largest-job-once-more.md)
 - [The simulator's CPU](the-simulators-cpu.md)
 - [What a simulated rank pays, and goodput](what-a-simulated-rank-pays.md)
 - [The baseline](first-working.md)

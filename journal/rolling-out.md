@@ -1,6 +1,6 @@
 # Rolling out new code: built, and not released
 
-The product has no `rollout`. Commit 41e2e2c4 holds one, with its manual, tests, fuzzer mode and audit episode. It was left out because two ways to train wrongly were found within minutes of its first outside test, and the second lies in the design.
+The product has no `rollout`. [A patch](../experiments/rollout/rollout.patch) on commit 952d9e6e holds one, with its manual, tests, fuzzer mode and audit episode. It was left out because two ways to train wrongly were found within minutes of its first outside test, and the second lies in the design.
 
 ## The problem
 
@@ -60,7 +60,7 @@ The audit's episode was never run. Nor were streams, pipelines on real PyTorch, 
 
 ## What an outside test and a second reading found
 
-| Find | At 41e2e2c4 |
+| Find | In the patch |
 |---|---|
 | **A canary trained alone.** Its twins lost power just after its first, wrong update. It passed its trial with nobody to compare with, and saved wrong weights. With two replicas that takes one fault | Mended: a canary is no holder for a sit-out, a plan or a rescue. Tested only in virtual time. It can still be a joiner's donor |
 | **Two scripts that have parted train together.** A rollout that was paused at one of three replicas reached `N`, and averaged two losses for over 110 steps while `status` said that all was well | **Not mended.** `status` now asks for an operator, but the job trains on the mix |
