@@ -94,6 +94,8 @@ out, and so did both ends of any failed probe. One heartbeat held up for a secon
 not reach some other dead host. A neighbour's silence now counts only if its kernel is silent too, or if no more is shown of the host
 itself, as when a rack freezes. A failed probe counts only against its target, and for one that is heard, only if that prober cannot
 reach the host either. Left: a frozen host beside an agent that is 1.25 s late, and both ends of an unchanged script's stuck path.
+The first is an expected failure. It needs a host whose kernel still answers. To ask that both silences begin together would only narrow it, and to ask for a failed probe
+of the neighbour's agent would miss a rack's brief freeze. Either risks calling a sound host flaky, where the false note only forgives one.
 The run's false neighbours were all two places away, never one. We do not know why.
 
 **A dead host's verdict was dismissed, and made again.** A heartbeat is dated when it is read. A coordinator that was behind read the

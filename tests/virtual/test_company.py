@@ -5,6 +5,7 @@ import pytest
 from firstfault.records import Note, SitOut
 from firstfault.recovery.laggards import SHARED
 from firstfault.sim.checker.run import Run
+from firstfault.sim.physical.physics import Physics
 from firstfault.sim.virtual.coordinator import CoordinatorProcess
 from firstfault.sim.virtual.run import run
 from tests.virtual.behind import behind
@@ -22,20 +23,32 @@ def noted(*faults):
     return [set(x.hosts) for x in made if isinstance(x, Note) and x.topic == SHARED]
 
 
-@pytest.mark.parametrize("late_s", [1.0, 3.0])
-@pytest.mark.parametrize("kind", ["host_crash", "nic_down"])
-def test_a_neighbour_whose_heartbeats_are_only_late_did_not_drop_out(monkeypatch, kind, late_s):
+def hear_late(monkeypatch, host, late_s):
+    """From 2.5 s after the fault."""
     first_step_s = run(scene(job=JOB, timing=TIMING, duration_s=1)).zero_s
     receive = CoordinatorProcess.receive
 
     def late(process, sender, *message):
         into_s = process.machine.scheduler.now_s - first_step_s - AT_S - 2.5
-        if sender == "h7" and 0 <= into_s < late_s:
+        if sender == host and 0 <= into_s < late_s:
             return process.after(late_s - into_s, receive, process, sender, *message)
         return receive(process, sender, *message)
 
     monkeypatch.setattr(CoordinatorProcess, "receive", late)
+
+
+@pytest.mark.parametrize("late_s", [1.0, 3.0])
+@pytest.mark.parametrize("kind", ["host_crash", "nic_down"])
+def test_a_neighbour_whose_heartbeats_are_only_late_did_not_drop_out(monkeypatch, kind, late_s):
+    hear_late(monkeypatch, "h7", late_s)
     assert noted(fault(kind, "h5", at_s=AT_S)) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a rack that froze")
+def test_nor_did_it_beside_a_host_whose_processes_froze(monkeypatch):
+    monkeypatch.setattr(Physics, "kernel_runs", lambda *_: True)
+    hear_late(monkeypatch, "h7", 3.0)
+    assert noted(fault("host_freeze", "h5", at_s=AT_S, for_s=8)) == []
 
 
 def test_nor_did_one_that_cannot_reach_a_host_that_died_elsewhere():
