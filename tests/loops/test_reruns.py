@@ -92,10 +92,8 @@ def test_a_rerun_whose_last_stage_does_not_fit_fails_alone(saver, folder):
     assert not (folder / "lineage-1/claim").exists()
 
 
-@pytest.mark.parametrize("release", ["c923868", "714818e", "0.2.0", "b67a5793", "0.3.0"])
+@pytest.mark.parametrize("release", ["c923868", "714818e", "0.2.0", "b67a5793", "0.3.0", "0.4.0"])
 def test_a_folder_of_an_earlier_release_is_resumed_from_and_left_whole(run, folder, release):  # noqa: F811
-    import torch
-
     from tests.fixtures.checkpoints import train
 
     shutil.copytree(KEPT / release, folder)
@@ -103,9 +101,29 @@ def test_a_folder_of_an_earlier_release_is_resumed_from_and_left_whole(run, fold
     job = run("--elastic", "--local-hosts=2", "--pp=2", train.__file__, folder, 50)
     assert job.wait() == 0
     assert before.items() <= files(folder).items()
+    check_went_on_from_step_12(job, train, batches=24)
+
+
+@pytest.mark.parametrize("name", ["0.4.0-slices", "0.4.0-export"])
+def test_kept_slices_and_a_kept_export_are_gone_on_from_and_left_whole(run, tmp_path, name):  # noqa: F811
+    from tests.fixtures.checkpoints import sliced
+
+    before = files(folder := shutil.copytree(KEPT / name, tmp_path / name))
+    if name.endswith("slices"):
+        assert len(list(folder.glob("lineage-0/step-12/slices-*/*"))) == 3 * 2
+    arguments = (folder, 50) if name.endswith("slices") else (tmp_path / "new", 50, "from", folder)
+    job = run("--elastic", "--local-hosts=2", "--pp=2", sliced.__file__, *arguments)
+    assert job.wait() == 0
+    assert before.items() <= files(folder).items()
+    check_went_on_from_step_12(job, sliced, batches=36)
+
+
+def check_went_on_from_step_12(job, train, batches):
+    """To step 50, as plain PyTorch does."""
+    import torch
 
     ends = sorted(map(json.loads, re.findall(r"ended: (\[.*?\]\])", job.output)))
-    assert [end[:3] for end in ends] == [[0, 12, 24 + 38], [1, 12, 24 + 38]]
+    assert [end[:3] for end in ends] == [[0, 12, batches + 38], [1, 12, batches + 38]]
     for stage, _, _, weights in ends:
         model, optimizer, schedule = train.build(stage)
         for _ in range(50):
