@@ -93,6 +93,20 @@ def test_another_model_is_refused(tmp_path, layers, why):
         foreign(tmp_path).load(State([nn.Sequential(*(nn.Linear(4, n) for n in layers))], []))
 
 
+@pytest.mark.parametrize(
+    ("listed", "why"), [(None, "needs their --tp and --pp"), (["another"], "other parameters")]
+)
+def test_an_optimizer_of_other_stages_is_refused_with_a_remedy(tmp_path, listed, why):
+    model, optimizer, scheduler = trained(0).objects
+    tree = as_the_tutorial(model, optimizer, scheduler)
+    tree["app"]["optim"]["param_groups"][0]["params"] = listed
+    apart = {} if listed else {"shard_0": {"app.optim.param_groups.0.params": ["0.bias"]}}
+    dcp.save(tree | apart, checkpoint_id=tmp_path)
+    with pytest.raises(ValueError, match=f"{why}.*StartFrom keys="):
+        foreign(tmp_path).load(trained(1))
+    foreign(tmp_path, keys={"optimizer": None}).load(trained(1))
+
+
 def test_a_folder_that_is_no_checkpoint_is_refused(tmp_path):
     with pytest.raises(ValueError, match=r"no file \.metadata"):
         foreign(tmp_path)

@@ -17,6 +17,8 @@ from firstfault.torch.checkpoints import names
 from firstfault.torch.state.setup import parameters_of
 from firstfault.torch.state.tracked import State
 
+_OR_ELSE = "give StartFrom keys={NAME: None} to leave that object as it is built, or load="
+
 
 class OtherModel(Exception):
     """Unlike a ValueError, it counts even in `track`, after which a script may export."""
@@ -42,6 +44,12 @@ class Named:
         self.tensors = {k: v for k, v in self.tensors.items() if _without_a_shard(k) == k} | own
         self.keys = {key for key in self.keys if _without_a_shard(key) == key}
         self.apart = set()
+
+    def check_not_apart(self, key: str) -> None:
+        if key in self.apart:
+            raise ValueError(
+                f"its ranks each held another {key}, so it needs their --tp and --pp; or {_OR_ELSE}"
+            )
 
     def fetch(self, wanted: Mapping[str, torch.Tensor | None]) -> dict[str, Any]:
         """Into the tensors that are given, and otherwise into new ones."""
@@ -135,8 +143,7 @@ class Load:
     def _want(self, path: names.Path, own: Any) -> Any:
         """Returns what stands for that leaf until it is fetched."""
         key, is_tensor = names.key_of(path), isinstance(own, torch.Tensor)
-        if key in self._saved.apart:
-            raise ValueError(f"its ranks each held another {key}, so it needs their --tp and --pp")
+        self._saved.check_not_apart(key)
         if key not in (self._saved.tensors if is_tensor else self._saved.keys):
             if not is_tensor and str(path[-1]).startswith("_"):  # as a later PyTorch has added
                 return own
@@ -151,7 +158,9 @@ class Load:
         called = names.of_parameters(optimizer, own, self._state.objects)
         parameters = dict(zip(called, parameters_of(optimizer), strict=False))
         numbers = range(len(own["param_groups"]))
-        listed = (names.key_of([*root, "param_groups", at, "params"]) for at in numbers)
+        listed = [names.key_of([*root, "param_groups", at, "params"]) for at in numbers]
+        for key in listed:
+            self._saved.check_not_apart(key)
         theirs = list(
             self._saved.fetch({k: None for k in listed if k in self._saved.keys}).values()
         )
@@ -159,7 +168,9 @@ class Load:
         if theirs == ours:
             called = {index: str(index) for index in called}
         elif theirs and list(map(set, theirs)) != [set(map(called.get, each)) for each in ours]:
-            raise ValueError(f"its {names.key_of(root)} has other parameters in its groups")
+            raise ValueError(
+                f"its {names.key_of(root)} has other parameters in its groups; {_OR_ELSE}"
+            )
         indices, start = {key: index for index, key in called.items()}, [*root, "state", ""]
         held: dict[int, dict[str, Any]] = {}
         for key in sorted(key for key in self._saved.keys if key.startswith(names.key_of(start))):
