@@ -29,6 +29,8 @@ The first entry put the window at one heartbeat. It was longer: a writer that wa
 | Refuse while the list is older than the ledger's checkpoint | Heartbeats are periodic, so that is so for a moment after most saves |
 | **Keep the last `keep` up to the ledger's checkpoint, and hold the request until a list reaches that far** | One more checkpoint stays for the 2 s or so until the record |
 
+With no quorum, the `keep` that led to the ledger's checkpoint now all stay, where they used to go one by one. So a disk with room for only one more takes one save, and no other until the quorum returns.
+
 A job that has ended its script prunes as before. To spare them there too would have added up to 3 s to most exits, and 10 s to a preemption that has lost its coordinator. So a rollback in a job's last heartbeat can still fail it. So can a step that is older than the 100 that a heartbeat lists, which nobody checks.
 
 ## Thinning

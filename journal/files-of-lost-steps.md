@@ -17,6 +17,10 @@ All but the last were rejected by reasoning.
 
 With no monitor, later counts as better. A file also stays if a link points to it, if one of its rivals is missing, or if any save under its name was better or was the script's own. Notes go under the job that began the training, so a fresh start in the same folder removes nothing of the run before.
 
+## What we missed
+
+A second reader found that notes hold whole paths, and travel with a copy of the folder. A copy that was rolled back would have removed the original's best file. Notes now go under the folder's path too, and a saver removes only within its own `dirpath`. The removals that [are put off](the-best-checkpoint-after-a-restart.md) travelled likewise, so a copy now forgets them.
+
 ## What is left
 
 A lost file that would be among the best stays, on purpose. So do those of a run that died before its first checkpoint and was started anew, and all of them if the lead dies as training ends.

@@ -1,6 +1,7 @@
 """A file from lost steps goes only if its saver holds as many others that are no worse."""
 
 import os
+import shutil
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -70,3 +71,22 @@ def test_a_worse_one_stays_if_it_may_be_needed(tmp_path, why):
     if why == "a link":
         (tmp_path / "out/last").symlink_to("lost")
     assert "lost" in again.end()
+
+
+@pytest.mark.parametrize("saves_in", ["copy", "run"])
+def test_a_copy_of_a_run_removes_nothing_of_the_original(tmp_path, saves_in):
+    (run := tmp_path / "run").mkdir()
+    Life(run, 0, top_k=1).save(best=3)
+    copy = Life(shutil.copytree(run, tmp_path / "copy"), 1, top_k=1)
+    copy.saver.dirpath = tmp_path / saves_in / "out"
+    copy.save(a=2).end()
+    assert (run / "out/best").exists()
+
+
+def test_a_rerun_that_saves_elsewhere_leaves_the_first_folder_alone(tmp_path):
+    Life(tmp_path, 0, top_k=1).save(best=3)
+    again = Life(tmp_path, 1, top_k=1)
+    (tmp_path / "other").mkdir()
+    again.saver.dirpath = tmp_path / "other"
+    again.save(a=2).end()
+    assert (tmp_path / "out/best").exists()

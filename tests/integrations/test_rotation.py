@@ -42,3 +42,12 @@ def test_a_name_that_is_used_again_is_not_removed(tmp_path):
     rotation.note("best", 3)
     rotation.end()
     assert not gone
+
+
+def test_a_copy_of_a_run_removes_nothing_that_the_original_has_put_off(tmp_path):
+    gone = []
+    (first := Rotation(tmp_path / "run", 10, gone.append)).note("run/best", 1)
+    first.remove(Path("run/best"), 2)
+    (copy := Rotation(tmp_path / "copy", 10, gone.append)).load_state_dict(first.state_dict())
+    copy.end()
+    assert not gone

@@ -19,10 +19,13 @@ class Rotation(Uncompared):
         self._until: dict[str, int] = {}  # for those that are to go, in that order
 
     def state_dict(self) -> dict[str, Any]:
-        return {"since": list(self._since.items()), "until": list(self._until.items())}
+        since, until = list(self._since.items()), list(self._until.items())
+        return {"since": since, "until": until, "of": str(self._checkpoints)}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
-        self._since, self._until = dict(state["since"]), dict(state["until"])
+        """In a copy of the job's folder, those files are another run's, which may need them."""
+        if state.get("of") == str(self._checkpoints):
+            self._since, self._until = dict(state["since"]), dict(state["until"])
 
     def note(self, path: str | Path, step: int = 0) -> None:
         """The state names it, from that step unless it did before."""

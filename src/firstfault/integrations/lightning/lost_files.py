@@ -4,7 +4,8 @@ The state that knew of them is gone, so each save is also noted in the job's fol
 ends, such a file goes if its saver holds `save_top_k` others that are as good, or as late. One that
 is better than those stays, since the steps that were trained again may never have matched it.
 
-Notes go under the job that began the training, so a fresh start removes none of an earlier one.
+Notes go under the job that began the training, and the path of its folder. So neither a fresh start
+nor a copy of that folder removes another run's files.
 """
 
 import os
@@ -16,8 +17,6 @@ from typing import Any, NamedTuple
 import xxhash
 
 from firstfault.integrations.together import Together
-
-_NOTES = "saved"
 
 
 class _Note(NamedTuple):
@@ -37,12 +36,12 @@ class LostFiles:
             if path in (ranked := _ranked(saver, step)):
                 note = _Note(path, key, ranked[path])
         name = xxhash.xxh3_64_hexdigest(os.fsencode(f"{self._together.lineage} {step} {note}"))
-        self._together.settle(f"{_NOTES}/{first_job}/{name}", tuple(note))
+        self._together.settle(f"{self._notes_of(first_job)}/{name}", tuple(note))
 
     def remove(self, named: Collection[str], first_job: str) -> None:
         """`named` are the files that the state knows of."""
         notes = defaultdict(list)
-        for note in map(_Note._make, self._together.settled(f"{_NOTES}/{first_job}")):
+        for note in map(_Note._make, self._together.settled(self._notes_of(first_job))):
             notes[note.path].append(note)
         found = (link for each in self._savers.values() for link in Path(each.dirpath).glob("*"))
         linked = {link.resolve() for link in found if link.is_symlink()}
@@ -53,8 +52,12 @@ class LostFiles:
             if is_outdone and file.exists() and file.resolve() not in linked:
                 self._together.remove(file)
 
+    def _notes_of(self, first_job: str) -> str:
+        return f"saved/{first_job}-{xxhash.xxh3_64_hexdigest(bytes(self._together.folder))}"
+
     def _is_outdone(self, note: _Note) -> bool:
-        if (saver := self._savers.get(note.saver)) is None:
+        saver = self._savers.get(note.saver)
+        if saver is None or not Path(note.path).is_relative_to(os.path.abspath(saver.dirpath)):
             return False
         ranked = _ranked(saver, saver._last_global_step_saved)
         rivals = (path for path, merit in ranked.items() if merit >= note.merit)
