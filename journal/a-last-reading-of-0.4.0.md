@@ -44,6 +44,6 @@ No promise in `docs/promises.md` had changed, and every undecidable case that ea
 - **Verdicts.** A dropped flow over RDMA; no early name when most hosts leave; a hang on a host with no agent; a diagnosis with no partner.
 - **Training.** A batch too large to record; two replicas that differ by design; a stream with no sampler; a place kept outside a stream; a failure after the last step; a loop left through `islice`.
 - **Restarts.** None while no host is heard; the later checkpoint that a reboot may load; a host on probation for wrong numbers.
-- **Sites and `run`.** How far the list of coordinators may grow; Slurm's `PrivateData` and last save; a removed run folder; output after a signal; renames in a rehearsal.
+- **Sites and `run`.** How far the list of coordinators may grow; Slurm's `PrivateData` and last save; a removed run folder; output after a signal; renames in a rehearsal; output on a full disk; a pod that is deleted by force; costs that are unknown.
 
-The pages on the API, configuration, formats, performance, architecture and the simulator were not compared, and those on Kubernetes, deployment and two of the frameworks only in their limits.
+The pages on configuration, performance and the simulator were not compared, and those on Transformers and Megatron only in their limits.
