@@ -51,6 +51,7 @@ that it trained from, and that must be one that the replay has reached.
 | 56 | Just before `109854d` | 56 | None, of seeds from 36000 |
 | 42, with `--rounds` | `de51cd1` | 38 | Seed 37013 met [a hole in a fresh fix](bugs/training/holes-in-the-steps-that-make-up.md), and 37016 [a stale twin](bugs/training/a-stale-twin-and-an-iterator.md). Both are fixed. Seed 37038 [lost an export](bugs/training/lead-and-deputy-both-died.md), which is open. Seed 37023 was in its last restart at the limit of 150 s, on two overloaded cores. Run again, it agreed after 145 s |
 | 41, with `--rounds` | `13f9f1a` | 41 | None, of seeds from 38000 |
+| 104, of all seven kinds | `8fca5fae` | 95 | Seeds 910000 to 910103, on an overloaded machine. No state differed from the replay. Four were the judge's, which did not know that two of five replicas run a control, and pass the mended one. Seeds 910059 and 910078 were at steps 48 and 57 of 58 at the limit of 150 s, and were not run again. Seed 910069 carries a sum in buffers that it does not track, and was refused at its rerun, with the line to add. Two trained rightly and cost time. In 910021 a sound replica sat out while it waited for a frozen twin, and had to restart for its bare loader. In 910039 a survivor with flat buffers ran two steps' passes twice, for a reason that we did not find |
 
 Since the batch of 240, nearly every real error has come at a loop's end, where only a quarter of the faults
 are drawn. So `--at-ends` draws six short epochs, and puts two to four faults about the end of one.
