@@ -1,7 +1,7 @@
 """Survivors' stall under firstfault and torchft, on the same Gloo job, in alternating runs.
 
     python -m venv /tmp/torchft
-    /tmp/torchft/bin/pip install torch==2.13.0 torchft==0.2.0 opentelemetry-sdk==1.39.1
+    /tmp/torchft/bin/pip install torch==2.13.0 torchft==0.2.0 opentelemetry-sdk==1.39.1 numpy
     python benchmarks/torchft/compare.py /tmp/torchft --signal KILL --timeout 5
 
 Each run starts one-rank replicas, measures the usual step, kills the last replica at a random
