@@ -98,6 +98,9 @@ The first is an expected failure. It needs a host whose kernel still answers. To
 of the neighbour's agent would miss a rack's brief freeze. Either risks calling a sound host flaky, where the false note only forgives one.
 The run's false neighbours were all two places away, never one. We do not know why.
 
+Three kills in a row on real processes then gave the note once more, with a neighbour that had died 38 s earlier. A host's neighbours are followed and probed
+only once it drops out, so that neighbour's failed probes were new. A lapse is now no younger than its host's silence, or its port's outage.
+
 **A dead host's verdict was dismissed, and made again.** A heartbeat is dated when it is read. A coordinator that was behind read the
 host's last one after a quicker peer's verdict, found no suspicion in what it had read, and took the host to be back. Counting calm in
 what has been read, above, was half of the fix. A return now needs a heartbeat that was taken after everything from before the

@@ -61,3 +61,10 @@ def test_a_dead_racks_note_leaves_out_the_hosts_that_cannot_reach_it(pass_s):
     with behind(pass_s, from_s=5.0):
         notes = noted(fault("switch_down", "rack1", at_s=AT_S))
     assert notes and all(each <= {"h4", "h5", "h6", "h7"} for each in notes)
+
+
+@pytest.mark.parametrize("kind", ["host_crash", "nic_down"])
+def test_a_neighbour_that_went_long_before_did_not_go_with_it(kind):
+    """The two are next to each other in the job's list, and in different replicas."""
+    earlier = fault(kind, "h3", id="earlier", at_s=1.0)
+    assert noted(earlier, fault("host_crash", "h4", at_s=AT_S)) == []

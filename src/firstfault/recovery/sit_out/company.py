@@ -98,18 +98,21 @@ class Company:
         for host in filter(roster.beats.__contains__, dict.fromkeys(near)):
             silent_s = roster.silent_s(host, min(now_s, roster.read_to_s))
             is_silent = silent_s > roster.patience_s
+            # One that went long ago may only now be followed, and probed.
+            out_s = silent_s if is_silent else roster.unplugged_s(host, now_s)
             if is_silent:
                 is_gone = len(unanswered.get(host, ())) >= WITNESSES_NEEDED
-                yield _Lapse(host, "away" if is_gone else "mute"), silent_s
+                yield _Lapse(host, "away" if is_gone else "mute"), out_s
             elif roster.beats[host].unplugged:
-                yield _Lapse(host, "away"), 0.0
+                yield _Lapse(host, "away"), out_s
             for by, probe in roster.probes_of(host, now_s).items():
                 if probe.result != "silent" or roster.beats[by].unplugged:
                     continue
+                age_s = max(probe.for_s, out_s)
                 if probe.kernel_answers:
-                    yield _Lapse(host, "mute", by), probe.for_s
+                    yield _Lapse(host, "mute", by), age_s
                 else:
-                    yield _Lapse(host, "away" if is_silent else "unreached", by), probe.for_s
+                    yield _Lapse(host, "away" if is_silent else "unreached", by), age_s
 
     def _neighbours(self, host: str) -> list[str]:
         """In the job's list, which goes rack by rack, and in its replicas, as after a swap."""
