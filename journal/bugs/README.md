@@ -158,6 +158,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 
 ## Checkpoints
 
+- [A rehearsal waited for news that only a few hosts get](checkpoints/few-hosts-hear-of-a-checkpoint.md)
 - [A checkpoint held what the lines after its loop did](checkpoints/a-checkpoint-held-later-lines.md)
 - [An optimizer got back a group that its script had dropped](checkpoints/a-dropped-group-came-back.md)
 - [A job whose only loop was guarded exported its first weights](checkpoints/a-guarded-loop-exported-its-first-weights.md)

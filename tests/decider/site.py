@@ -44,8 +44,9 @@ class Site(Script):
 
     def choose(self, record):
         entry = records.Entry(record=record, by="c0", wall_ns=self._now().wall_ns)
-        self._decider.on_chosen(records.encode(entry), self._now())
+        effects = self._decider.on_chosen(records.encode(entry), self._now())
         self._history.apply(records.encode(entry))
+        return effects
 
     def stop(self):
         self.ask(records.StopJob(now=True))

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from firstfault import records
+from firstfault.effects import Broadcast
 from firstfault.job.view import Checkpoint
 from firstfault.wire.messages import Ask, Duty
 from tests.decider.site import Site
@@ -240,3 +241,16 @@ def test_a_rollback_waits_for_a_list_that_is_as_new_as_the_ledgers_checkpoint(st
     site.tells["h0"] = {"kept": (40, 30, 20)}
     site.wait(2)
     assert [plan.restore for plan in site.state.plans] == [Checkpoint(0, 20)] * (step == 20)
+
+
+@pytest.mark.parametrize("standby", [0, 1, 2])
+def test_each_replica_that_may_be_the_writer_hears_that_a_checkpoint_is_recorded(standby):
+    site = Site.training()
+    site.stop()
+    site.start(standby=standby)
+    site.load(0, 1, 2)
+    effects = site.choose(records.Checkpointed(saved := Checkpoint(site.state.view.lineage, 5)))
+    (told,) = (each for each in effects if isinstance(each, Broadcast))
+    assert told.message.view.recorded == saved
+    assert set(told.to) >= {f"h{2 * replica}" for replica in range(standby + 1)}
+    assert len(told.to) <= 4

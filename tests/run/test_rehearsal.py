@@ -11,7 +11,9 @@ from firstfault.cli.run import confinement, jail
 from firstfault.cli.run.command import _confine
 from firstfault.cli.run.command import run as command
 from firstfault.cli.run.rehearsal import conclusion
-from firstfault.rank.rehearsal import Event, Scratch
+from firstfault.job.spec import Job
+from firstfault.job.view import View
+from firstfault.rank.rehearsal import RESTART_AT, Event, Scratch
 from tests.run.conftest import needs_torch, script
 
 TRAIN = """
@@ -141,3 +143,19 @@ def test_a_machine_that_cannot_confine_the_script_is_refused(tmp_path, monkeypat
     monkeypatch.setattr(jail, "check_landlock", check_landlock)
     with ExitStack() as stack, pytest.raises(click.UsageError, match="allow user namespaces"):
         _confine(tmp_path, tmp_path, SimpleNamespace(overlay=(), writable=()), stack)
+
+
+@needs_torch
+@pytest.mark.parametrize("standby", [0, 1])
+def test_only_a_replica_that_hears_of_the_checkpoint_waits_for_it_to_restart(tmp_path, standby):
+    from firstfault.torch.loop.rehearsal import Rehearsal
+
+    job, restarts = Job(dp=8, standby=standby, hosts=()), []
+    for replica in reversed(range(job.dp)):
+        driver = SimpleNamespace(latest=View())
+        runtime = SimpleNamespace(job=job, replica=replica, shard=0, driver=driver)
+        runtime.restart = lambda why, replica=replica: restarts.append(replica)
+        rehearsal = Rehearsal(Scratch(tmp_path), runtime, None, None)
+        rehearsal._await_checkpoint = lambda step: None
+        rehearsal._bring_on_faults(RESTART_AT, RESTART_AT)
+    assert restarts == [standby]

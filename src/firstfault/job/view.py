@@ -1,5 +1,7 @@
 """The desired state of the running job, small enough to hand to every rank."""
 
+from itertools import islice
+
 from msgspec import Struct
 
 from firstfault.job.spec import Job
@@ -72,6 +74,13 @@ class View(Struct, frozen=True, kw_only=True, omit_defaults=True):
     def members(self, job: Job) -> list[int]:
         out = {*self.healing, *self.parked}
         return [replica for replica in range(job.dp) if replica not in out]
+
+    def may_write(self, job: Job) -> list[int]:
+        """The lowest replica with a seat saves checkpoints, and only ranks know which have none.
+
+        Only these replicas' first shards are sure to hear of each one that is `recorded`.
+        """
+        return list(islice(filter(self.trains, range(job.dp)), job.standby + 1))
 
     def generation(self, replica: int) -> int:
         return self.generations.get(replica, self.lineage)

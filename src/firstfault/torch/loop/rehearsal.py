@@ -79,7 +79,7 @@ class Rehearsal:
         if at == KILL_AT and replica == runtime.job.seats - 1:
             fault = f"replica {replica} was killed at step {number}"
             why = "this is a rehearsal"
-        elif at == RESTART_AT:
+        elif at == RESTART_AT and replica in runtime.driver.latest.may_write(runtime.job):
             fault = f"the whole job was restarted at step {number}"
             why = f"this is a rehearsal, and {WHOLE_JOB}"
         else:
