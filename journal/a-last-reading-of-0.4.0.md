@@ -13,6 +13,8 @@ A second reader, a model that wrote none of it, read every change to source, tes
 | By default, a rollout took back 0.3.0's promise that a coordinator cannot choose the ranks' command | Mended in the patch |
 | The manual still said that the chart's ranks run as their agent does | Mended |
 | The false note of a shared outage lost its row, though one case is still an expected failure | Sent to the README's owner |
+| Only a replica that may write now restarts a rehearsal. If the lowest one drops out or returns just at that step's top, nobody may, and a sound script's rehearsal then fails | Open, and not reproduced |
+| A lapse is now as old as its host's silence, so a neighbour whose agent has long been down no longer shows that a switch flapped | Accepted. The other neighbours still do |
 
 The reader first said no to rollouts, and yes after their mends, if the mix of two scripts became a known issue. That was too lenient, since it left wrong training behind a warning.
 
@@ -35,6 +37,7 @@ We found no loss in the marks of cleared saves or in thinning. A replaced lead c
 | A full log must later take its held lines | Stricter |
 | The chart's tests enforce `baseline`, or turn `protectKeys` off | Accepted. The default is now a root agent, and its admission has a test. No job under `restricted` runs on real kubelets any more |
 | The tests of shared outages and late heartbeats lose their expected failures | The same assertions |
+| The decider's test site returns a record's effects; the shared outages' set-up is a helper | No assertion changed |
 | In the rollout's patch: plans for a rollout need no root, and a canary is no survivor | Accepted. Each applies only after an operator has asked. Its fuzzer skips the twin run once a rollout has made a plan, as after a resize |
 
 ## The manual
