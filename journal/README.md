@@ -113,6 +113,8 @@ These twenty decisions shape the product most.
 - [Hugging Face and Lightning, by one line](frameworks-by-one-line.md)
 - [Megatron-Core](megatron.md)
 - [Checkpoints in slices](checkpoints-in-slices.md)
+- [Deleting a checkpoint that something may still name](deleting-what-may-be-named.md)
+- [Lightning's files from lost steps](files-of-lost-steps.md)
 - [Finer sums for 16-bit gradients](finer-sums.md)
 - [One walk over the model, and less Python for each tensor](one-walk.md)
 - [Megatron-LM's `pretrain`](megatron-lm.md)
@@ -201,12 +203,14 @@ These twenty decisions shape the product most.
 - [Putting the simulator's checks back](strict-checks-again.md)
 - [Work that is kept only in history](work-that-is-kept-in-history.md)
 - [A second reading of changed checks, ended rows and deletions](a-second-reading.md)
+- [A last reading of 0.4.0](a-last-reading-of-0.4.0.md)
 - [An outside test of slices, planned work and frameworks](an-outside-test-of-slices-and-planned-work.md)
 
 ## Runs at full size
 
 - [Where the time goes](where-the-time-goes.md)
 - [The largest job once more](the-largest-job-once-more.md)
+- [Timing 0.4.0 beside earlier commits](timing-0.4.0-beside-earlier-commits.md)
 - [The simulator's CPU](the-simulators-cpu.md)
 - [What a simulated rank pays, and goodput](what-a-simulated-rank-pays.md)
 - [The baseline](first-working.md)
