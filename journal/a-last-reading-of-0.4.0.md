@@ -13,7 +13,7 @@ A second reader, a model that wrote none of it, read every change to source, tes
 | By default, a rollout took back 0.3.0's promise that a coordinator cannot choose the ranks' command | Mended in the patch |
 | The manual still said that the chart's ranks run as their agent does | Mended |
 | The false note of a shared outage lost its row, though one case is still an expected failure | Sent to the README's owner |
-| Only a replica that may write now restarts a rehearsal. If the lowest one drops out or returns just at that step's top, nobody may, and a sound script's rehearsal then fails | Open, and not reproduced |
+| Only a replica that may write now restarts a rehearsal. If the lowest one drops out or returns just at that step's top, nobody may, and a sound script's rehearsal then fails | Mended: the restart may also come at a later step of its round. The reader did not see that mend |
 | A lapse is now as old as its host's silence, so a neighbour whose agent has long been down no longer shows that a switch flapped | Accepted. The other neighbours still do |
 
 The reader first said no to rollouts, and yes after their mends, if the mix of two scripts became a known issue. That was too lenient, since it left wrong training behind a warning.

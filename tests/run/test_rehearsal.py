@@ -13,7 +13,7 @@ from firstfault.cli.run.command import run as command
 from firstfault.cli.run.rehearsal import conclusion
 from firstfault.job.spec import Job
 from firstfault.job.view import View
-from firstfault.rank.rehearsal import RESTART_AT, Event, Scratch
+from firstfault.rank.rehearsal import RESTART_AT, ROUND_STEPS, Event, Scratch
 from tests.run.conftest import needs_torch, script
 
 TRAIN = """
@@ -147,7 +147,8 @@ def test_a_machine_that_cannot_confine_the_script_is_refused(tmp_path, monkeypat
 
 @needs_torch
 @pytest.mark.parametrize("standby", [0, 1])
-def test_only_a_replica_that_hears_of_the_checkpoint_waits_for_it_to_restart(tmp_path, standby):
+@pytest.mark.parametrize("late", [0, 1])
+def test_only_a_replica_that_hears_of_the_checkpoint_restarts_and_once(tmp_path, standby, late):
     from firstfault.torch.loop.rehearsal import Rehearsal
 
     job, restarts = Job(dp=8, standby=standby, hosts=()), []
@@ -157,5 +158,6 @@ def test_only_a_replica_that_hears_of_the_checkpoint_waits_for_it_to_restart(tmp
         runtime.restart = lambda why, replica=replica: restarts.append(replica)
         rehearsal = Rehearsal(Scratch(tmp_path), runtime, None, None)
         rehearsal._await_checkpoint = lambda step: None
-        rehearsal._bring_on_faults(RESTART_AT, RESTART_AT)
+        for step in range(RESTART_AT + late, ROUND_STEPS):
+            rehearsal._bring_on_faults(step, step)
     assert restarts == [standby]

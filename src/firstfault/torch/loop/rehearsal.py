@@ -79,13 +79,15 @@ class Rehearsal:
         if at == KILL_AT and replica == runtime.job.seats - 1:
             fault = f"replica {replica} was killed at step {number}"
             why = "this is a rehearsal"
-        elif at == RESTART_AT and replica in runtime.driver.latest.may_write(runtime.job):
+        elif at >= RESTART_AT and replica in runtime.driver.latest.may_write(runtime.job):
+            # Later than its step only if the writer changed just then.
             fault = f"the whole job was restarted at step {number}"
             why = f"this is a rehearsal, and {WHOLE_JOB}"
         else:
             return
-        if runtime.shard == 0 and self._scratch.is_first(f"fault-{number}"):
-            if at == RESTART_AT:
+        due = number - at + min(at, RESTART_AT)
+        if runtime.shard == 0 and self._scratch.is_first(f"fault-{due}"):
+            if at >= RESTART_AT:
                 self._await_checkpoint(number - at + CHECKPOINT_STEPS)
             self._scratch.note(Event.FAULT, fault)
             runtime.restart(why)
