@@ -57,6 +57,10 @@ It says so one checkpoint early, since another host may tell of a checkpoint fir
 
 All have one shard. The model restates what the decider allows, and `tests/decider/test_writers.py` holds the decider to that.
 
+## What is open
+
+The two rollbacks and the plan that no look precedes each have an expected failure in `tests/decider/test_deleted_checkpoints.py`. There the decider hears what a real folder holds, and the plan's ranks then load from it.
+
 ## What keeping a fixture found
 
 To keep an export that every supported PyTorch can open, we wrote it under 2.11. `job.export` raised there, since that release's `dcp.save` returns metadata that does not say where the tensors lie. No test of exports ran under 2.11. The metadata is now read back from its file.
