@@ -51,10 +51,34 @@ that it trained from, and that must be one that the replay has reached.
 | 56 | Just before `109854d` | 56 | None, of seeds from 36000 |
 | 42, with `--rounds` | `de51cd1` | 38 | Seed 37013 met [a hole in a fresh fix](bugs/training/holes-in-the-steps-that-make-up.md), and 37016 [a stale twin](bugs/training/a-stale-twin-and-an-iterator.md). Both are fixed. Seed 37038 [lost an export](bugs/training/lead-and-deputy-both-died.md), which is open. Seed 37023 was in its last restart at the limit of 150 s, on two overloaded cores. Run again, it agreed after 145 s |
 | 41, with `--rounds` | `13f9f1a` | 41 | None, of seeds from 38000 |
-| 104, of all seven kinds | `8fca5fae` | 95 | Seeds 910000 to 910103, on an overloaded machine. No state differed from the replay. Four were the judge's, which did not know that two of five replicas run a control, and pass the mended one. Seeds 910059 and 910078 were at steps 48 and 57 of 58 at the limit of 150 s, and were not run again. Seed 910069 carries a sum in buffers that it does not track, and was refused at its rerun, with the line to add. Two trained rightly and cost time. In 910021 a sound replica sat out while it waited for a frozen twin, and had to restart for its bare loader. In 910039 a survivor with flat buffers ran two steps' passes twice, for a reason that we did not find |
+| 104, of all seven kinds | `8fca5fae` | 95 | Seeds 910000 to 910103, on an overloaded machine. No state differed from the replay. Four were the judge's, which did not know that two of five replicas run a control, and pass the mended one. Seeds 910059 and 910078 were at steps 48 and 57 of 58 at the limit of 150 s. Seed 910069 carries a sum in buffers that it does not track, and was refused at its rerun, with the line to add. Two trained rightly and cost time. In 910021 a sound replica sat out while it waited for a frozen twin, and had to restart for its bare loader. In 910039 a survivor with flat buffers ran some steps' passes twice. All five are [explained below](#five-seeds-run-again) |
 
 Since the batch of 240, nearly every real error has come at a loop's end, where only a quarter of the faults
 are drawn. So `--at-ends` draws six short epochs, and puts two to four faults about the end of one.
+
+## Five seeds, run again
+
+Each ran by itself on three cores of a busy machine, at `d29247be`. None trained wrongly.
+
+| Seed | Run again | Cause | It is |
+|---|---|---|---|
+| 910021, `--at-ends` | The same, twice | A rank was suspended between two loops | Two open bugs |
+| 910039, `--flat` | The same | A lone replica gave a flagged gradient a second try | By design. The judge is wrong |
+| 910059, `--flat` | Agreed in 103 s | Five full restarts took 82 s of the first run | No hang |
+| 910078, `--whiles` | Agreed in 49 s | The lone survivor waited at three epochs' ends for a new process, 20 to 29 s each | No hang |
+| 910069, `--flat` | Refused again | It lacks a flat sum, and its bare iterator rules out a second attempt | A break that the changelog lists |
+
+**910021.** Between two loops a rank calls itself finished, until a thread of its hears that a twin has begun the next. A suspended process runs no such thread, and its agent lists no finished rank as late. So replica 1 never sat out, though [the manual](../docs/recovery.md#who-sits-out) gives that a second. With only that fault, for 80 s, jobs of two and of three replicas stood still for all of it. The host was named after 50 s, and the plan waited as it does for an evaluation. We did not wait for that time-out.
+
+The second bug needs the first, as far as we saw. The heartbeats had replica 1 at point 0 and not late, replica 0 waiting across replicas at point 1, and replica 2, which had just rejoined, waiting at point 3. `_left_behind` took point 3 for having got through, and ignored the twin that had not come. We did not trace why the two points differ. The restart that followed is [by design](../docs/state.md) for a bare loader.
+
+In a copy of the source, we had `Vitals._late` pass over a finished rank only if it is not suspended. The seed then agreed, and in the job of two the suspended replica sat out and came back. That came too late for this release, and we did not try it after a script's last loop. The expected failures are `test_a_rank_that_is_suspended_between_loops_is_reported` and `test_a_replica_stays_while_it_waits_for_a_twin_that_has_not_come`.
+
+**910039.** The flat buffers were a wrong guess: the loop does the same without them. Its gradient's norm leaps from 0.2 to 8 in two steps, just as the twin sits out. A log in `_follow_the_only_flag`, in the run without them, showed scores of 7 to 15 at steps 2 and 3, against a limit of 5. With no twin to test it, the replica computes such a batch once more. [The manual](../docs/numbers.md#what-a-test-finds) had the screen, and now has that second try too. `_check_nothing_redone` excuses only the repeats of a twin's batch, so this seed still fails it.
+
+**910059 and 910078.** Neither first run had hung. The first was still taking steps at the limit. Its fifth restart was for `1 / committed` after a loop of which a new process had trained no step, which [the manual](../docs/pytorch.md) says to guard. The second had saved its last step, and its replacement had been starting for 27 s. That replica never trained again: each new process arrived after an epoch had ended by `break`, and so had to start again. Its third fault, at a rejoin, struck in neither run.
+
+**910069.** 0.3.0 (`d7f24419`) trains it rightly through both faults. Its checkpoint of step 10 lies within a sum, and that release [guessed](bugs/training/a-cleared-flat-sum-came-back.md) that the sum was owed, which is so here. The changelog's row for a sum "beside a bare loader" covers it, and now says that the refusal comes only in a new process. The first run's log lists the buffers as untracked, but does not warn of a refusal for the sum.
 
 ## Two limits that hid wrong training
 

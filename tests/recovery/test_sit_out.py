@@ -453,3 +453,17 @@ def test_failed_pings_of_a_host_that_is_heard_show_nothing_while_its_kernel_answ
     for witness in witnesses:
         site.says(witness, probes=(Probe("h2", "silent", 2.0),))
     assert site.after(1.0) == (1,)
+
+
+OUTNUMBERED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a later point passes")
+
+
+@pytest.mark.parametrize("point", [1, pytest.param(3, marks=OUTNUMBERED)])
+def test_a_replica_stays_while_it_waits_for_a_twin_that_has_not_come(point):
+    """The third waits for that twin too. One that has just rejoined may do so at a later point."""
+    site = Site(dp=3)
+    for rank in (0, 1):
+        site.rank(rank, 1, "across", for_s=10.0)
+        site.rank(2 + rank, 0, between_steps=True)
+        site.rank(4 + rank, point, "across", for_s=10.0, needed_s=None)
+    assert 0 not in site.after(10.0)
