@@ -40,6 +40,19 @@ We found no loss in the marks of cleared saves or in thinning. A replaced lead c
 | The decider's test site returns a record's effects; the shared outages' set-up is a helper | No assertion changed |
 | In the rollout's patch: plans for a rollout need no root, and a canary is no survivor | Accepted. Each applies only after an operator has asked. Its fuzzer skips the twin run once a rollout has made a plan, as after a resize |
 
+## The last changes
+
+Another second reader, a model that wrote none of them, read the changes to Python files after 1f4232f9. It read the lock and the backup's wait before they landed. It ran the linter on one file, and no test.
+
+| Change | Judged |
+|---|---|
+| The backup's test waits for every API before it kills a coordinator | As strict. No assertion, limit or workload changed, and c2 still misses 20 batches and a record. Each API must now also answer with a majority behind it |
+| A rehearsal's restart may come at a later step | Accepted. All later steps of a round claim the same file, which outlasts the restart, so a round has no second one. The kill's file is as it was |
+| The test of that restart | Stricter. It also begins a step late, and wants exactly one restart in the rest of the round |
+| The classifier is built under a lock | Accepted. We found no fork while it is held: a coordinator forks before it serves posts, agents, `run` and the simulator build it first, and `analyze` does not take the lock. A thread that waited builds a second classifier, which costs only time. As read, the imports were out of order and failed the linter; its author was told |
+| Five new expected failures | Accepted. Each is strict, names its exception, and has a twin case with no mark. No older test gained a mark |
+| Other tests that take one API's answer for all | One found. `test_every_screen_tells_one_story_of_a_hang` opens c0's page once any coordinator says that the job trains. Ranks must start first, so the risk is small. This was a search, and left out `tests/bugs` |
+
 ## The manual
 
 No promise in `docs/promises.md` had changed, and every undecidable case that earlier readers accepted was still stated. The list of plans with no root had never included a resize, and now does. These were lost, and are back:
