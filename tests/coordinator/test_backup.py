@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 from contextlib import suppress
+from functools import partial
 from itertools import count
 
 import pytest
@@ -98,6 +99,8 @@ def test_a_backup_of_a_lagging_coordinator_restores_all_that_came_before(cluster
         cluster.start()
         hosts = [Host(cluster, name) for name in HOSTS]
         await until(lambda: has_begun(hosts))
+        for name in cluster.config.names:  # c2's API may be the only one that listens yet
+            await until(partial(is_deciding, connect(cluster.path, [api(cluster, name)], None)))
         writing = asyncio.create_task(write(hosts[0]))
         await until(lambda: len(acknowledged) > 5)
         cluster.kill("c2")
