@@ -204,6 +204,7 @@ These twenty decisions shape the product most.
 - [Work that is kept only in history](work-that-is-kept-in-history.md)
 - [A second reading of changed checks, ended rows and deletions](a-second-reading.md)
 - [A last reading of 0.4.0](a-last-reading-of-0.4.0.md)
+- [The last outside test of 0.4.0](the-last-outside-test-of-0.4.0.md)
 - [An outside test of slices, planned work and frameworks](an-outside-test-of-slices-and-planned-work.md)
 
 ## Runs at full size

@@ -62,3 +62,14 @@ shown half the story. Its fault is now timed by steps, so the run waits for the 
 
 In the same overloaded run, with cores also stopped at random for up to 0.8 s, `harmless.toml` failed once: the replica that is frozen until 8.5 s was not
 back by the end, at 10 s. Its 0.5 s steps took up to 1.3 s. That limit is the test's own, and stays.
+
+## A coordinator's API listens a little after it decides
+
+The test of backups failed twice in many runs with "no coordinator answered", and the first time we found no cause. The second time its logs were kept: c2's API had listened
+0.4 s before the others'. The job began, six batches were acknowledged and c2 was killed, all within that time. The test now waits for every API before it kills one.
+
+## Two first posts
+
+The audit once got status 500 from a coordinator that had just started, with `TypeError: unhashable type: 'Pattern'`. Two threads were building the classifier, and
+wrapped the same method. A script that forces a collection within `update_wrapper` gives that very error, so it seems to be CPython 3.11's lazy `__annotations__`. The classifier is now
+built under a lock. Building it before the API listens would have put off every start, and left other callers open to it.

@@ -12,6 +12,7 @@ too, if the patterns take no notice of those.
 
 import re
 import string
+import threading
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from functools import cache, lru_cache
@@ -345,6 +346,10 @@ def _built_in() -> list[patterns.PatternFile]:
     return patterns.built_in()
 
 
+_BUILDING = threading.Lock()  # two threads that wrap one function at once can corrupt CPython 3.11
+
+
 @cache
 def _default() -> Classifier:
-    return Classifier()
+    with _BUILDING:
+        return Classifier()
