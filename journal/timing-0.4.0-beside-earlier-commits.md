@@ -1,6 +1,34 @@
 # Timing 0.4.0 beside earlier commits
 
-The manual's figures beside torchft and for `analyze` were of 0.2.0, and 0.4.0 had never run beside the first working commit. Each comparison here had an otherwise idle 32-core AMD EPYC virtual machine, with no warm-up. Every run is listed, in seconds unless a row says otherwise.
+The manual's figures beside torchft and for `analyze` were of 0.2.0, and 0.4.0 had never run beside the first working commit. Each comparison here had to itself a 32-core AMD EPYC virtual machine, with no warm-up. Every run is listed, in seconds unless a row says otherwise.
+
+## The main job, in turns with 0.3.0
+
+`firstfault sim run scenarios/tessellate.toml`, which is the same file in both commits. The rows in bold come from `steps_at_s`, as in the next section, with 10 s steps.
+
+| | d7f24419 | 133bb796 |
+|---|---|---|
+| Every check held | **No**, yes, yes | Yes, yes, yes |
+| The dead GPU is named | 0.47, 0.13, 0.14 | 0.27, 0.10, 0.12 |
+| The dead host | 53.9, 48.4, 48.2 | 50.7, 3.8, 4.7 |
+| The hang | 56.3, 50.1, 49.0 | 12.7, 10.9, 13.6 |
+| The dead host's plan, after the fault | 61.8, 51.5, 51.2 | 60.4, 50.7, 50.8 |
+| The hang's plan | 56.3, 51.6, 50.6 | 50.4, 50.4, 50.7 |
+| **Steps trained** | 27, 37, 35 | 35, 39, 38 |
+| **A step before the first fault, median** | 12.15, 10.66, 10.72 | 10.25, 10.06, 10.10 |
+| **The longest step** | 66.7, 14.0, 15.3 | 17.5, 12.0, 16.6 |
+| **Behind nominal** | 133.8, 39.5, 52.0 | 55.5, 17.0, 26.7 |
+| Lost time, as each prints it | 117.1, 17.2, 31.7 | 53.9, 17.0, 25.7 |
+| The calm step from which that is counted | 10.64, 10.62, 10.60 | 10.05, 10.00, 10.03 |
+| Replica-steps dropped | 20, 22, 22 | 22, 23, 23 |
+| CPU | 9,788, 8,069, 8,579 | 7,368, 7,340, 7,826 |
+| Time that the machine's cores waited for their host | 1,920, 6, 276 | 1,488, 3, 22 |
+
+Every run made three plans, blamed no innocent host and lost no acknowledged event. In 0.3.0's failed run, the dead host's plan moved that host alone, where the scenario expects its replica's 16.
+
+0.4.0 names a hang about four times sooner, and in two runs the dead host ten times sooner. Their plans come no sooner. **Its first run named the dead host after 50.7 s, against a target of 6 s.** The cores waited for their host for a tenth of that run, which may be the cause. Its history was not kept.
+
+The steps and lost times show no gain in the product. [Packed ranks now make up lateness](a-packs-turns.md), and a calm step's 0.6 s comes to about 22 s in a run, which is the whole difference behind nominal in the two quieter pairs, within 3 s.
 
 ## Beside efce510, on its scenario
 
