@@ -25,3 +25,9 @@ stay so. The simulator's tests and the scripts keep three cores, since more woul
 ## What it does not mend
 
 A mean hides bursts: a long, quiet test that starts eight ranks still has three cores. A test with no record has three too.
+
+## As measured
+
+The arithmetic was wrong. The first whole stage with these lanes took 38 minutes, where it had taken 26.5, and all of CI took 51. Other work had seven of the cores for its first
+15 minutes, but later over half of the machine stood idle. No test failed for want of CPU. We kept the lanes, since a refused run costs more than the minutes do, so CI misses its
+35 minutes by more than before.
