@@ -66,6 +66,10 @@ class Communicator:
     def allreduce(self, tensors, options):
         _running.stream.work.put(partial(self._sum, *tensors))
 
+    def broadcast(self, tensors, options):
+        give = lambda copies: self._gloo.broadcast(*copies, options.rootRank)  # noqa: E731
+        _running.stream.work.put(partial(self._run, give, *tensors))
+
     def get_error(self):
         return SimpleNamespace(value=0)
 
@@ -73,12 +77,15 @@ class Communicator:
         self._is_aborted.set()
 
     def _sum(self, tensor):
-        work = self._gloo.allreduce([total := tensor.clone()])
+        self._run(self._gloo.allreduce, tensor)
+
+    def _run(self, launch, tensor):
+        work = launch([total := tensor.clone()])
         while not self._is_aborted.wait(0.001):
             with suppress(RuntimeError):
                 if work.is_completed() and work.wait():
                     return tensor.copy_(total)
-        tensor.fill_(torch.nan)
+        tensor.fill_(torch.nan if tensor.is_floating_point() else 0)
 
 
 def install(put, stream):

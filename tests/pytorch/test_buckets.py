@@ -253,3 +253,13 @@ def test_a_group_that_is_aborted_in_the_backward_pass_costs_no_gradient(job):
     job.form()
     job.reduce_and_check()
     job.plain_step()
+
+
+def test_a_rank_with_no_twin_divides_each_element_once():
+    flat = torch.ones(12)
+    gradients = flat[:4].view(2, 2), flat, flat[6::2], torch.ones(3), torch.ones(3).to_sparse()
+    parameters = [torch.zeros(each.shape) for each in gradients]
+    for parameter, gradient in zip(parameters, gradients, strict=True):
+        parameter.grad = gradient
+    averaging.Average(Offer(parameters, [], Change(), b"", {}, divisor=4), [], None, []).put_back()
+    assert {v for each in parameters for v in each.grad.to_dense().flatten().tolist()} == {0.25}

@@ -192,3 +192,36 @@ def test_the_self_test_decides_by_default_also_for_a_joiner_and_status_tells(
     said = partial(subprocess.run, status, capture_output=True, text=True)
     assert "step" in said().stdout
     until(lambda: ("through host memory" in " ".join(said().stdout.split())) == is_slow)
+
+
+# In each, one twin has sent early sums and waits for its device, while the other needs its word.
+UNEVEN = """
+import sys, torch, firstfault.torch
+torch.manual_seed(0)
+job, model = firstfault.torch.join(sys.argv[1]), torch.nn.Linear(2, 2, dtype=torch.float64)
+job.track(model, torch.optim.SGD(model.parameters(), 1.0))
+first = model.bias.detach().clone()
+for steps, total in job.phases([(4, 4), (8, 3), (99, 2)]):
+    for step in job.steps(steps, global_batches=total):
+        with step:
+            for batch in step.work:
+                (model(torch.ones(2, dtype=torch.float64) * batch).sum() * (batch + 1)).backward()
+        if step.committed and job.step == 8:
+            print("moved by", round((first - model.bias)[0].item(), 9), flush=True)
+        if step.committed and job.step > 10 + 99 * job.replica:
+            break
+"""
+
+
+@pytest.mark.job
+def test_no_rank_waits_for_the_word_of_a_twin_whose_device_waits_for_its_sums(
+    run,  # noqa: F811
+    tmp_path,
+    monkeypatch,
+):
+    """Neither to compare shares as a loop begins, nor to leave a loop in which the twin stays."""
+    monkeypatch.setenv("SCRIPT", str(script(tmp_path, UNEVEN)))
+    job = run("--elastic", "--local-hosts=2", ON_STAND_IN, tmp_path / "checkpoints")
+    until(lambda: job.told("Verdict") or "but others train on" in job.output)
+    assert job.output.count(f"moved by {136 / 4 + 270 / 3}") == 2
+    assert "but others train on" in job.output
