@@ -21,7 +21,12 @@ shares are rounded away whole. A tree adds numbers of like size, and hardly suff
 | Tell users to set `grad_dtype` | It works already, but doubles the gradients' own memory too, and the optimizer must take float32 |
 | Send 16 bits, and add in 32 at each hop | No more bytes, but each hop still rounds what it sends, so a ring gains nothing |
 | An all-to-all, a float32 sum at each shard's owner, and an all-gather | No more bytes and one rounding, but a link between each two twins, which [trees](a-flat-sum.md) did away with |
-| **Buckets in float32, on request** | Chosen: `join(reduce_dtype=torch.float32)`. Twice the bytes, and buckets of twice the size |
+| Make NCCL use a tree | `NCCL_ALGO` is for the whole process, so it would bind the script's own groups too |
+| **Each 16 MB piece in float32, over NCCL with more than 16 replicas** | The default. Twice the bytes, two more passes over the buckets, and 32 MB of memory |
+| Buckets in float32 | On request: `join(reduce_dtype=torch.float32)`. Twice the bytes, and buckets of twice the size |
 
-It is off by default, since results then follow DDP's, and with float32 gradients, as under autocast, it changes nothing. The fused copy
-does not convert, so such a bucket is filled by plain operators and hashed in a pass of its own. That cost is not measured on a GPU.
+At first only the last was offered, and it was off, so that results followed DDP's. That left the default 34% off at our largest size. Up to
+16 replicas a ring stays within twice a tree's error, so the default adds no bytes there. `reduce_dtype=torch.bfloat16` keeps DDP's rounding.
+
+The fused copy does not convert, so a bucket in float32 is filled by plain operators and hashed in a pass of its own. Neither way has been
+timed on a GPU.

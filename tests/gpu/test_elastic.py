@@ -78,11 +78,12 @@ job.track(model, torch.optim.SGD(model.parameters()))
 for step in job.steps(5):
     with step:
         model(torch.full([300], step.batch + 1.0).cuda()).sum().backward()
-print("summed by", type(job._runtime.latest_group().backend).__name__, len(fused.PROVED), flush=True)
+is_fused = (model.weight.device, torch.float32) in fused.PROVED
+print("summed by", type(job._runtime.latest_group().backend).__name__, is_fused, flush=True)
 """
 
 
 def test_nccl_and_the_kernels_prove_themselves_and_are_used(run, tmp_path):  # noqa: F811
     job = run("--elastic", "--local-hosts=2", script(tmp_path, PROVES), tmp_path / "saved")
     until(lambda: job.output.count("summed by ") >= 2)
-    assert job.output.count("Nccl 1") == 2, job.output
+    assert job.output.count("Nccl True") == 2, job.output

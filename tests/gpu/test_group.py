@@ -29,6 +29,7 @@ def test_two_twins_give_up_a_third_and_sum_without_it(tmp_path, fault, when):
             print(said := twin.communicate(timeout=conftest.PATIENCE_S)[0])
             facts = json.loads(said.partition("ended:")[2])
             assert (twin.returncode, facts["sum"], facts["broadcast"]) == (0, [11], [10])
+            assert facts["widened"] == [11]
             assert when == "forming" or (
                 facts["refused"] and facts["launched_s"] < WATCHDOG_SLEEP_S / 2
             )

@@ -91,6 +91,9 @@ facts["formed_s"] = time.monotonic() - began_s
 total, call = begin_reducing(new)
 new.wait_for(call)
 facts |= {"sum": total.unique().tolist(), "summed_s": time.monotonic() - began_s}
+nccl.MOST_IN_A_COARSE_RING = 1
+new.wait_for(new.reduce(coarse := gradient.bfloat16()))
+facts["widened"] = coarse.float().unique().tolist()
 new.wait_for(new.broadcast(gradient, 1))
 facts["broadcast"] = gradient.unique().tolist()
 store.set(f"ended/{rank}", "")

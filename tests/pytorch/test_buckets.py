@@ -15,7 +15,7 @@ from firstfault.torch.checks.self_test import prove_kernels  # noqa: E402
 from firstfault.torch.checks.sketches import measure_and_hash  # noqa: E402
 from firstfault.torch.state import threads  # noqa: E402
 from firstfault.torch.transport import buckets  # noqa: E402
-from firstfault.torch.transport.averaging import Averager, Offer, Place  # noqa: E402
+from firstfault.torch.transport.averaging import Average, Averager, Offer, Place  # noqa: E402
 from firstfault.torch.transport.groups import Aborted, Group, Needs, end_threads  # noqa: E402
 from firstfault.torch.transport.twins import Twins  # noqa: E402
 from tests.pytorch.device import as_if_on_a_device  # noqa: E402
@@ -108,7 +108,7 @@ def job(request, monkeypatch):
 def test_a_backward_pass_sends_every_bucket_and_waits_for_no_twin(job, monkeypatch):
     job.plain_step()
     sent, reduce = [], Group.reduce
-    monkeypatch.setattr(Group, "reduce", lambda g, t: (sent.append(len(t)), reduce(g, t))[1])
+    monkeypatch.setattr(Group, "reduce", lambda g, *a: (sent.append(len(a[0])), reduce(g, *a))[1])
     for count, twin in enumerate(job, 1):  # one after another, so none could wait
         twin.begin()
         twin.backward()
@@ -261,5 +261,5 @@ def test_a_rank_with_no_twin_divides_each_element_once():
     parameters = [torch.zeros(each.shape) for each in gradients]
     for parameter, gradient in zip(parameters, gradients, strict=True):
         parameter.grad = gradient
-    averaging.Average(Offer(parameters, [], Change(), b"", {}, divisor=4), [], None, []).put_back()
+    Average(Offer(parameters, [], Change(), b"", {}, divisor=4), [], None, []).put_back()
     assert {v for each in parameters for v in each.grad.to_dense().flatten().tolist()} == {0.25}

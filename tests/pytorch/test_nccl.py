@@ -82,6 +82,29 @@ def test_a_group_forms_without_the_store_that_waits_for_name_servers(monkeypatch
     assert not made
 
 
+@pytest.mark.parametrize("size", [4, 16, 17, 192, 1024])
+@pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float16], ids=str)
+def test_a_ring_errs_by_less_than_twice_a_tree_unless_it_may_round(twins, size, dtype):
+    random = torch.Generator().manual_seed(0)
+    parts = torch.randn(4000, generator=random) + torch.randn(size, 4000, generator=random)
+    parts, backend = (parts / size).to(dtype), twins[0].backend
+    backend.messages = SimpleNamespace(size=size, close=backend.messages.close)
+    backend._group.allreduce = lambda tensors, _: [tensors[0].add_(each) for each in parts[1:]]
+
+    def tree(some):
+        return some[0] if len(some) == 1 else tree(some[::2]) + tree(some[1::2])
+
+    def error(total):
+        return (total.double() - parts.double().sum(0)).norm()
+
+    def ring(may_round):
+        backend.reduce(total := parts[0].clone(), may_round)()
+        return total
+
+    assert error(ring(may_round=False)) < 2 * error(tree(parts))
+    assert ring(may_round=True).equal(sum(parts))
+
+
 @pytest.mark.job
 def test_a_twin_that_stops_as_the_group_forms_hangs_nobody(run, tmp_path, monkeypatch):  # noqa: F811
     monkeypatch.setenv("SCRIPT", str(test_transformer.SCRIPT))

@@ -3,7 +3,6 @@
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import nullcontext
 from functools import partial
 
 import pytest
@@ -61,7 +60,7 @@ def form(monkeypatch):
 
 
 def proofs(count, said):
-    return [proof.Proof(said.append, nullcontext) for _ in range(count)]
+    return [proof.Proof(said.append, int) for _ in range(count)]
 
 
 def test_twins_that_pass_use_nccl_and_a_joiner_takes_their_word(form):
@@ -69,6 +68,19 @@ def test_twins_that_pass_use_nccl_and_a_joiner_takes_their_word(form):
     assert form(twins, "pass") == ["Nccl"] * 2
     assert form([*proofs(1, said), *twins], "os.abort()") == ["Nccl"] * 3
     assert not said
+
+
+def test_a_rank_is_seen_to_move_while_a_twins_child_is_slow(form, tmp_path):
+    """That child goes on only once both ranks have moved five times."""
+    moves = tmp_path / "moves"
+    moves.touch()
+
+    def move():
+        with moves.open("a") as file:
+            file.write("x")
+
+    slow = f"while os.path.getsize('{moves}') < 10: threading.Event().wait(0.05)"
+    assert form([proof.Proof(print, move) for _ in range(2)], slow) == ["Nccl"] * 2
 
 
 @pytest.mark.parametrize("why", FAULTS)

@@ -45,8 +45,11 @@ class Backend(Protocol):
     def home(self, device: torch.device) -> torch.device:
         """Where a tensor from this device must be for an operation."""
 
-    def reduce(self, tensor: torch.Tensor) -> Wait:
-        """Sums a contiguous tensor in place, and gives every twin the same bits."""
+    def reduce(self, tensor: torch.Tensor, may_round: bool = False) -> Wait:
+        """Sums a contiguous tensor in place, and gives every twin the same bits.
+
+        Its error is within twice a tree's, unless it `may_round` at each twin in turn.
+        """
 
     def broadcast(self, tensor: torch.Tensor, root: int) -> Wait: ...
 

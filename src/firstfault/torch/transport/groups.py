@@ -159,8 +159,8 @@ class Group:
 
     # Each operation returns a number for `wait_for`.
 
-    def reduce(self, tensor: torch.Tensor) -> int:
-        return self._begin(lambda backend: backend.reduce(tensor))
+    def reduce(self, tensor: torch.Tensor, may_round: bool = False) -> int:
+        return self._begin(lambda backend: backend.reduce(tensor, may_round))
 
     def broadcast(self, tensor: torch.Tensor, root: int) -> int:
         return self._begin(lambda backend: backend.broadcast(tensor, root))

@@ -14,6 +14,7 @@ What NCCL does, and what follows from it:
 - A kernel spins until every twin has launched its own. Whoever waits for the whole device meanwhile
   waits for them, so the rank's position must say so. Until its device has come to the kernel, a
   rank waits for nobody, however far ahead its CPU is.
+- It may add up in a ring, where a running sum of 16 bits rounds later twins' parts away.
 - PyTorch ends a process whose communicator has failed, unless it is told not to.
 """
 
@@ -38,6 +39,7 @@ from firstfault.torch.transport.trees import Trees
 from firstfault.wire.peers import is_loopback
 
 HIGH_PRIORITY = -1
+MOST_IN_A_COARSE_RING = 16  # twins. Up to there, its error is within twice a tree's
 
 
 def is_available() -> bool:
@@ -83,10 +85,19 @@ class Nccl:
     def home(self, device: torch.device) -> torch.device:
         return device if device == self._device else self.messages.home(device)
 
-    def reduce(self, tensor: torch.Tensor) -> Wait:
+    def reduce(self, tensor: torch.Tensor, may_round: bool = False) -> Wait:
         if tensor.device != self._device:
             return self.messages.reduce(tensor)
-        return self._begin(self._group.allreduce, tensor, dist.AllreduceOptions())
+        is_coarse = tensor.dtype in (torch.bfloat16, torch.float16)
+        widens = is_coarse and self.messages.size > MOST_IN_A_COARSE_RING and not may_round
+        launch = self._sum_in_float32 if widens else self._group.allreduce
+        return self._begin(launch, tensor, dist.AllreduceOptions())
+
+    def _sum_in_float32(self, tensors: list[torch.Tensor], options: Any) -> None:
+        """All on one stream, so each piece takes the memory that the last has given back."""
+        (tensor,) = tensors
+        self._group.allreduce([wide := tensor.float()], options)
+        tensor.copy_(wide)
 
     def broadcast(self, tensor: torch.Tensor, root: int) -> Wait:
         if tensor.device != self._device:

@@ -13,7 +13,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable
-from contextlib import AbstractContextManager, suppress
+from contextlib import suppress
 from multiprocessing.connection import Connection, Pipe
 
 import torch
@@ -36,18 +36,15 @@ class _WrongSum(Exception):
 
 
 class Proof:
-    def __init__(
-        self, say: Callable[[str], None], lasting: Callable[[float], AbstractContextManager[None]]
-    ) -> None:
-        self._say, self._lasting = say, lasting
+    def __init__(self, say: Callable[[str], None], move: Callable[[], object]) -> None:
+        self._say, self._move = say, move
         self._outcome = b""
         self._child: subprocess.Popen[bytes] | None = None
 
     def holds(self, trees: Trees, device: torch.device) -> bool:
         """While a group forms. All twins get the same answer."""
         if not (outcome := trees.combine(self._outcome, _best)):
-            with self._lasting(LIMIT_S):
-                outcome = self._run(trees, device)
+            outcome = self._run(trees, device)
             if outcome != _PASSED and trees.index == 0:
                 self._say(
                     "NCCL failed its self-test, so gradients cross replicas through host memory, "
@@ -75,6 +72,7 @@ class Proof:
                 if self._child is not child:
                     raise RuntimeError("the group was given up while NCCL was tried")
                 last = max(words := trees.exchange(own))
+                self._move()  # every twin has answered, so none is holding the others up
                 if last.startswith(_FAILED) or set(words) == {_PASSED}:
                     return last
                 if all(words):

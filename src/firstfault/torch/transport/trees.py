@@ -55,7 +55,7 @@ class Trees:
     def home(self, device: torch.device) -> torch.device:
         return torch.device("cpu")
 
-    def reduce(self, tensor: torch.Tensor) -> Wait:
+    def reduce(self, tensor: torch.Tensor, may_round: bool = False) -> Wait:
         memory, item = _memory(tensor), tensor.element_size()
         count = min(-(-len(memory) // summing.CHUNK_BYTES), len(self._summers))
         summers = self._summers[:count]  # not in turn, or a sum that is made again would differ

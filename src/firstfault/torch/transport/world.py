@@ -47,7 +47,7 @@ class World:
             raise RefusalError(_ONE_WORLD)
         is_to_prove = reduce_over == "auto" and runtime.job.dp > 1 and nccl.is_available()
         self.reduces_over_nccl = is_to_prove or (reduce_over == "nccl" and nccl.is_available())
-        self._proof = Proof(runtime.say, runtime.tracker.long_section) if is_to_prove else None
+        self._proof = Proof(runtime.say, runtime.tracker.move) if is_to_prove else None
         if nccl.is_available():
             nccl.allow_shared_gpus(runtime.job, runtime.sender.rank, runtime.mesh.address.host)
         if self.reduces_over_nccl:
