@@ -1,5 +1,7 @@
 """Whole jobs that export a folder of `torch.distributed.checkpoint`, and start from it."""
 
+from functools import partial
+
 import pytest
 
 from tests.pytorch.conftest import TOP, read_notes
@@ -36,13 +38,62 @@ values = [getattr(each, "full_tensor", each.detach)().flatten() for each in mode
 note(stage=job.stage, batches=job.batches, weights=torch.cat(values).tolist())
 """
 
+# Each kind of line and of state that an export has to account for.
+EPOCHS = """
+class WarmUp:
+    def __init__(self, optimizer):
+        self.optimizer, self.count = optimizer, 0
+    def step(self):
+        self.count += 1
+        self.optimizer.param_groups[0]["eps"] = 0.1 / self.count
+
+def export(name):
+    job.export(name) if "exports" in sys.argv else None
+
+torch.manual_seed(0)
+model = torch.nn.Sequential(torch.nn.Linear(4, 4), torch.nn.Linear(4, 2))
+model.register_buffer("scale", torch.ones(()), persistent=False)
+optimizer = torch.optim.AdamW(model[0].parameters(), 0.1)
+warm_up, counts = WarmUp(optimizer), firstfault.torch.Counts(seen={}, decay=1.0)
+job.track(model, optimizer, counts)
+model[1].bias.data.add_(1)
+for epoch in job.phases(range(1, 5 if "other" not in sys.argv else 3)):
+    export(f"opening-{epoch}")
+    if epoch == 1:
+        optimizer.add_param_group({"params": [*model[1].parameters()]})
+    optimizer.param_groups[0]["lr"] *= 0.9
+    for step in job.steps(job.step + 4, manual=True):
+        with step:
+            model.scale.mul_(0.95)
+            data = torch.ones(4) * (1 + step.batch % 3) * model.scale * counts.decay
+            model(data * sum(counts.seen.values(), 1)).square().sum().backward()
+            step.reduce()
+            counts.seen[step.number % 3] = step.number / 10
+            model[0].bias.requires_grad_(False) if step.number == 1 else None
+            if step.number % 2:
+                warm_up.step(), optimizer.step(), optimizer.zero_grad()
+        if step.committed:
+            export(f"step-{job.step}")
+        if step.committed and job.step == 10:
+            job.stop()
+    export(f"ended-{epoch}")
+    counts.decay *= 0.8
+    export(f"amid-{epoch}")
+    optimizer.param_groups[1]["lr"] *= 0.5
+    if epoch == 1:
+        model[1].weight.data.mul_(0.5)
+export("last")
+values = [each.detach().flatten() for each in model.parameters()]
+note(stage=job.stage, batches=job.batches, weights=torch.cat(values).tolist())
+"""
+
 
 @pytest.fixture
 def job(run, tmp_path):
-    def start(name, start_from, *arguments, flags=("--local-hosts=2",)):
+    def start(name, start_from, *arguments, flags=("--local-hosts=2",), text=SCRIPT):
         top = TOP.replace('"checkpoints"', f"{name!r}, start_from={start_from}")
         (tmp_path / "notes").write_text("")
-        done = run("--elastic", "--spares=1", *flags, script(tmp_path, top + SCRIPT), *arguments)
+        done = run("--elastic", "--spares=1", *flags, script(tmp_path, top + text), *arguments)
         done.status = done.wait()
         done.ends = {e["stage"]: [e["batches"], *e["weights"]] for e in read_notes(tmp_path)}
         return done
@@ -60,10 +111,78 @@ def test_a_job_goes_on_from_an_export_also_after_a_full_restart(job):
     assert alike(job("second", "'within'", "all die", "opens"), first)
 
 
-def test_one_from_between_two_phases_must_say_so(job):
+def test_one_from_between_two_phases_goes_on_with_the_next(job):
     first = job("first", None, "exports")
-    assert "give StartFrom next_phase=3 if they had" in job("second", "'between'").output
+    assert alike(job("second", "'between'", "exports"), first)
     assert alike(job("third", "firstfault.torch.StartFrom('between', next_phase=3)"), first)
+
+
+def test_a_script_goes_on_from_any_of_its_exports_as_if_it_had_not_stopped(job):
+    job = partial(job, flags=["--local-hosts=1"], text=EPOCHS)
+    first = job("first", None, "exports")
+    for name in "ended-1", "step-7", "amid-2", "opening-3", "ended-3":
+        assert alike(job(f"from-{name}", repr(name)), first), name
+    assert "next_phase=2 to do without those" in job("second", "'amid-1'").output
+    assert "all 4 of this script's phases had ended" in job("third", "'last'").output
+    assert "give StartFrom next_phase=1 if" in job("fourth", "'step-10'", "other").output
+
+
+TUNES = """
+body, head = torch.nn.Linear(2, 1), torch.nn.Linear(1, 1)
+optimizer = torch.optim.SGD(body.parameters(), 0.1)
+job.track(body, optimizer, head)
+body.bias.data.zero_()
+for rate in job.phases([0.001]):
+    optimizer.param_groups[0]["lr"] = rate
+    for step in job.steps(job.step + 1):
+        opened = [job.step, optimizer.param_groups[0]["lr"], body.bias.item()]
+        with step:
+            head(body(torch.ones(2) + step.batch)).sum().backward()
+note(stage=0, batches=job.batches, weights=opened)
+"""
+PRETRAINS = """
+job.track(model, optimizer)
+for step in job.steps(3):
+    with step:
+        model(torch.ones(2)).sum().backward()
+job.export("pretrained")
+"""
+
+
+def test_another_scripts_first_lines_stand_and_its_new_head_needs_no_seed(job):
+    assert job("first", None, flags=["--local-hosts=1"], text=PRETRAINS).status == 0
+    start = "firstfault.torch.StartFrom('pretrained', {}, keys={{'model_2': None}})".format
+    assert job("second", start("step=0, batches=0"), text=TUNES).ends == {0: [2, 0, 0.001, 0]}
+    done = job("third", start("batches=0"), flags=["--local-hosts=1"], text=TUNES)
+    assert done.ends == {0: [1, 3, 0.001, 0]}
+
+
+HALVES = """
+torch.manual_seed(0)
+model = torch.nn.Sequential(*(torch.nn.Linear(2, 2) for _ in range(2 - ("short" in sys.argv))))
+parameters, rank = [*model.parameters()], torch.distributed.get_rank()
+optimizer = torch.optim.AdamW(parameters[rank::2])
+job.track(model, optimizer)
+for step in job.steps(4, manual=True):
+    with step:
+        model(torch.ones(2)).sum().backward()
+        step.reduce()
+        optimizer.step(), model.zero_grad()
+        for at, each in enumerate(parameters):
+            torch.distributed.broadcast(each.data, at % 2)
+    if step.committed and job.step == 2:
+        job.export("within")
+note(stage=job.stage, batches=job.batches, weights=torch.cat([p.flatten() for p in parameters]).tolist())
+"""
+
+
+@pytest.mark.parametrize("divided", ["--tp=2", "--pp=2"])
+def test_ranks_take_their_parts_of_an_optimizer_and_together_all_of_the_model(job, divided):
+    job = partial(job, flags=["--local-hosts=2", divided], text=HALVES)
+    first = job("first", None)
+    assert alike(job("second", "'within'"), first)
+    start = "firstfault.torch.StartFrom('within', keys={'optimizer': None})"
+    assert "its model.1.bias has no place here" in job("third", start, "short").output
 
 
 def test_another_programs_folder_is_never_replaced(job, tmp_path):

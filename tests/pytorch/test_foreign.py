@@ -1,5 +1,6 @@
 """Starting from a folder of `torch.distributed.checkpoint`, and exporting one."""
 
+from collections import Counter
 from functools import partial
 from itertools import count
 from types import SimpleNamespace
@@ -14,9 +15,11 @@ from torch.distributed.checkpoint import state_dict as library  # noqa: E402
 
 from firstfault.job.spec import Job  # noqa: E402
 from firstfault.rank.folder import Turn  # noqa: E402
-from firstfault.torch import StartFrom  # noqa: E402
+from firstfault.torch import Counts, StartFrom  # noqa: E402
 from firstfault.torch.checkpoints.by_name import OtherModel  # noqa: E402
-from firstfault.torch.checkpoints.foreign import Foreign, place  # noqa: E402
+from firstfault.torch.checkpoints.foreign import Foreign, _tree, place  # noqa: E402
+from firstfault.torch.loop.bookmark import Bookmark, Lines  # noqa: E402
+from firstfault.torch.loop.course import Course  # noqa: E402
 from firstfault.torch.loop.files import Exports  # noqa: E402
 from firstfault.torch.state.tracked import State  # noqa: E402
 from tests.pytorch.test_files import suspended  # noqa: E402
@@ -52,10 +55,62 @@ def as_torchtitan(model, optimizer, scheduler):
     return weights | {"optimizer": moments, "lr_scheduler": scheduler, "train_state": {"step": 40}}
 
 
+JOB = Job(tp=1, pp=1, dp=1, ranks_per_host=1, hosts=("h0",))
+
+
 def foreign(folder, **options):
-    return Foreign(
-        StartFrom(folder, **options), Job(tp=1, pp=1, dp=1, ranks_per_host=1, hosts=("h0",)), 0
-    )
+    return Foreign(StartFrom(folder, **options), JOB, 0)
+
+
+def save_as_an_export(folder, state, course=None):
+    course = course or Course(5, 5)
+    tree = _tree(state, course, JOB, Bookmark.of(course, Lines.TO_THE_LOOP))
+    dcp.save(tree, checkpoint_id=folder)
+
+
+@pytest.mark.parametrize(
+    ("built", "value"),
+    [
+        ({}, {"a": 1, 2: {}, (3, 4): [5]}),
+        ({"gone": 1}, Counter({5: 1})),
+        ([{"a": 1}], [{"a": 2}, {"b": torch.ones(2)}]),
+        (torch.zeros(2), torch.full([2], 1 / 3, dtype=torch.float64)),
+        (None, torch.ones(3)),
+        ((), (torch.ones(2), 3)),
+    ],
+)
+def test_an_object_gets_its_exported_state_whatever_form_it_was_built_in(tmp_path, built, value):
+    save_as_an_export(tmp_path, State([nn.Linear(1, 1), Counts(value=value)], []))
+    foreign(tmp_path).load(State([nn.Linear(1, 1), ours := Counts(value=built)], []))
+    assert repr(ours.value) == repr(value)
+
+
+def test_another_programs_dict_gets_the_words_that_were_added_and_no_guessed_key(tmp_path):
+    def loaded(added):
+        tree = {"model": nn.Linear(1, 1), "Counts": {"seen": added, "milestones": Counter([5])}}
+        dcp.save(tree, checkpoint_id=tmp_path / str(added))
+        ours = Counts(seen={}, milestones=Counter([5]))
+        foreign(tmp_path / str(added)).load(State([nn.Linear(1, 1), ours], []))
+        return ours
+
+    ours = loaded({"a": 1, "b": {"c": 2}})
+    assert (ours.seen, type(ours.milestones)) == ({"a": 1, "b": {"c": 2}}, Counter)
+    with pytest.raises(ValueError, match=r"Counts\.seen\.7 has no place here.*keys="):
+        loaded({7: 1})
+
+
+def test_a_model_that_was_not_exported_never_gets_anothers_weights_unasked(tmp_path):
+    save_as_an_export(tmp_path, State([theirs := nn.Linear(2, 2)], []))
+    ours = State([nn.Linear(2, 2), teacher := nn.Linear(2, 2)], [])
+    with pytest.raises(OtherModel, match=r"keys=\{'model_2': KEY\}"):
+        foreign(tmp_path).load(ours)
+    foreign(tmp_path, keys={"model_2": "model"}).load(ours)
+    assert teacher.weight.equal(theirs.weight)
+
+
+def test_a_batch_that_was_yet_to_be_dealt_again_still_is(tmp_path):
+    save_as_an_export(tmp_path, trained(1), course := Course(25, 49, [48]))
+    assert foreign(tmp_path).course().unused() == course.unused()
 
 
 @pytest.mark.parametrize("arranged", [as_the_tutorial, as_they_are, as_torchtitan])

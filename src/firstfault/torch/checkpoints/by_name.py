@@ -1,16 +1,19 @@
 """Loads state through DCP, key by key, however it was sharded and whoever saved it.
 
-A tensor that has no key is an error, and so is one that is saved under an object's name and has no
-place in it. Nothing is left as it was built, unless the script says so.
+An object gets all that is saved under its key, and nothing that is another's. A part that has no
+key is an error. Nothing is left as it was built, unless the script says so.
 """
 
+import copy
 import re
 import warnings
 from collections import Counter
 from collections.abc import Iterable, Mapping
+from pathlib import Path
 from typing import Any
 
 import torch
+from torch.optim import Optimizer
 
 from firstfault.torch import skeleton
 from firstfault.torch.checkpoints import names
@@ -18,6 +21,7 @@ from firstfault.torch.state.setup import parameters_of
 from firstfault.torch.state.tracked import State
 
 _OR_ELSE = "give StartFrom keys={NAME: None} to leave that object as it is built, or load="
+SHARDED = "sharded"  # in an outline, in place of a device
 
 
 class OtherModel(Exception):
@@ -27,13 +31,20 @@ class OtherModel(Exception):
 class Named:
     """A DCP folder."""
 
-    def __init__(self, folder: object, metadata: Any) -> None:
+    def __init__(self, folder: Path, metadata: Any) -> None:
         self._folder, self._metadata = folder, metadata
-        saved = metadata.state_dict_metadata
+        saved, first = (
+            metadata.state_dict_metadata,
+            next(iter(metadata.storage_data.values()), None),
+        )
+        self.data = (
+            (folder / first.relative_path).parent if first else folder
+        )  # where its files are
         self.tensors = {key: each for key, each in saved.items() if hasattr(each, "size")}
         self.keys = set(saved)
         self.apart = {_without_a_shard(key) for key in saved if _without_a_shard(key) != key}
         self._stored: dict[str, str] = {}  # the keys that others stand for
+        self.later: Mapping[str, Any] = {}  # plain values that take the place of the saved ones
 
     def prefer(self, prefix: str) -> None:
         """What lies under that takes the place of what has the same key without it."""
@@ -45,6 +56,14 @@ class Named:
         self.keys = {key for key in self.keys if _without_a_shard(key) == key}
         self.apart = set()
 
+    def take_later(self, values: Mapping[str, Any]) -> None:
+        """They are all the plain values that there are now."""
+        self.later, self.keys = values, self.tensors.keys() | values.keys() | self.apart
+
+    def under(self, prefix: str, tensors: bool = False) -> set[str]:
+        keys = map(_without_a_shard, self.tensors if tensors else self.keys)
+        return {key for key in keys if key.startswith(f"{prefix}.")}
+
     def check_not_apart(self, key: str) -> None:
         if key in self.apart:
             raise ValueError(
@@ -55,11 +74,14 @@ class Named:
         """Into the tensors that are given, and otherwise into new ones."""
         import torch.distributed.checkpoint as dcp
 
-        stored = {key: self._stored.get(key, key) for key in wanted}
+        later = {key: copy.deepcopy(self.later[key]) for key in wanted.keys() & self.later.keys()}
+        stored = {key: self._stored.get(key, key) for key in wanted.keys() - later.keys()}
         into = {
-            stored[key]: self.empty(key) if each is None and key in self.tensors else each
-            for key, each in wanted.items()
+            at: self.empty(key) if wanted[key] is None and key in self.tensors else wanted[key]
+            for key, at in stored.items()
         }
+        if not into:
+            return {key: later[key] for key in wanted}
         reader = dcp.FileSystemReader(self._folder)
         reader.read_metadata = lambda *_, **__: self._metadata
         planner = dcp.DefaultLoadPlanner(flatten_state_dict=False, flatten_sharded_tensors=False)
@@ -68,16 +90,16 @@ class Named:
                 dcp.load(into, storage_reader=reader, planner=planner, no_dist=True)
         except dcp.CheckpointException as failure:
             raise next(iter(failure.failures.values()))[0] from None
-        return {key: into[stored[key]] for key in wanted}
+        return {key: later[key] if key in later else into[stored[key]] for key in wanted}
 
-    def empty(self, key: str) -> torch.Tensor:
+    def empty(self, key: str, device: str = "cpu") -> torch.Tensor:
         saved = self.tensors[key]
-        return torch.empty(saved.size, dtype=saved.properties.dtype, device="cpu")
+        return torch.empty(saved.size, dtype=saved.properties.dtype, device=device)
 
     def prefix_of(self, name: str, keys: Iterable[str]) -> str:
         """Where an object with these keys lies: under its name, or where most of them are."""
         wanted, counts = set(keys), Counter[str]()
-        for parts in (key.split(".") for key in self.keys):
+        for parts in (key.split(".") for key in self.keys - self.under(names.OURS)):
             ends = (at for at in range(len(parts) + 1) if ".".join(parts[at:]) in wanted)
             counts.update(".".join(parts[:at]) for at in ends)
         best = sorted(prefix for prefix, count in counts.items() if count == max(counts.values()))
@@ -93,46 +115,127 @@ class Named:
 
 
 class Load:
-    def __init__(self, saved: Named, state: State, takes_all: bool) -> None:
-        """A stage of a pipeline may not take all, since the other stages' keys lie beside its."""
-        self._saved, self._state, self._takes_all = saved, state, takes_all
+    def __init__(self, saved: Named, state: State, outlines: Mapping[str, Any]) -> None:
+        self._saved, self._state, self._outlines = saved, state, outlines
         self._wanted: dict[str, torch.Tensor | None] = {}
+        self._taken: dict[str, set[str]] = {}  # by each object
+        self.prefixes: dict[str, str] = {}  # of those that it has loaded
+        self.misfits: dict[str, ValueError] = {}  # the script may yet add to those objects
+        self.unplaced: set[str] = set()  # which another rank may have taken
 
-    def tree(self, prefixes: Mapping[str, str | None]) -> dict[str, Any]:
-        """As `State.tree`."""
+    @property
+    def taken(self) -> set[str]:
+        return set().union(*self._taken.values())
+
+    def tree(self, keys: Mapping[str, str | None], takes_models: bool) -> dict[str, Any]:
+        """As `State.tree`. Unless it `takes_models` whole, other ranks have their other parts."""
         state, tree = self._state, self._state.tree()
         ours = names.named(state)
-        if unknown := prefixes.keys() - ours.keys():
+        if unknown := keys.keys() - ours.keys():
             raise ValueError(f"{min(unknown)} is none of the tracked objects: {', '.join(ours)}")
         holders = [*state.objects, None]
         for (name, like), each, place in zip(ours.items(), holders, list(tree), strict=False):
-            if isinstance(each, torch.nn.Module):
-                try:
-                    found = self._of_object(name, each, tree[place], like, prefixes)
-                except ValueError as error:
+            is_a_model = isinstance(each, torch.nn.Module)
+            try:
+                found = self._of_object(name, each, tree[place], like, keys, takes_models)
+            except ValueError as error:
+                if is_a_model:
                     raise OtherModel(error) from None
-                # In its own `state_dict`, which tells each layer its version.
+                self.misfits[name] = error
+                continue
+            if is_a_model:  # in its own `state_dict`, which tells each layer its version
                 tree[place].update(zip(list(tree[place]), list(found.values()), strict=True))
             else:
-                tree[place] = self._of_object(name, each, tree[place], like, prefixes)
+                tree[place] = found
+        for name, prefix in self.prefixes.items():
+            if prefix != name and name not in keys:
+                self._check_is_its_own(name)
         return tree
 
+    def _check_is_its_own(self, name: str) -> None:
+        for other, taken in self._taken.items():
+            if other != name and not taken.isdisjoint(self._taken[name]):
+                raise OtherModel(
+                    f"it has no {name}, and its {self.prefixes[name]} fits {other} too; give "
+                    f"StartFrom keys={{'{name}': KEY}}, with None to leave that as it is built"
+                )
+
     def _of_object(
-        self, name: str, each: object, own: Any, like: Any, prefixes: Mapping[str, str | None]
+        self,
+        name: str,
+        each: object,
+        own: Any,
+        like: Any,
+        keys: Mapping[str, str | None],
+        takes_models: bool,
     ) -> Any:
         is_optimizer = names.goes_by_index(each, own)
-        if (prefix := self._prefix(name, like, is_optimizer, prefixes)) is None:
+        is_a_model = isinstance(each, torch.nn.Module)
+        if (prefix := self._prefix(name, like, is_optimizer, keys)) is None:
             return own
         self._wanted, root = {}, (prefix,) * bool(prefix)
         if is_optimizer:
-            return self._fetched(self._for_an_optimizer(each, own, root), prefix)
-        return self._fetched(names.mapped(like, root, self._want), prefix)
+            keyed = self._for_an_optimizer(each, own, root)
+            left = self._saved.under(f"{prefix}.state") | self._saved.under(prefix, tensors=True)
+        else:
+            if is_a_model:
+                keyed = {k: self._part(v, (*root, k)) for k, v in like.items()}
+            else:
+                keyed = self._part(like, root)
+            left = self._saved.under(prefix, tensors=True)
+        left -= self._wanted.keys()
+        if left and is_a_model and takes_models:
+            raise no_place(min(left))
+        found = _filled(keyed, self._saved.fetch(self._wanted))
+        self.prefixes[name], self._taken[name] = prefix, set(self._wanted)
+        self.unplaced |= left
+        return found
+
+    def _part(self, like: Any, root: names.Path) -> Any:
+        """Training may have added to it, so its form is the saved one, and not the built one."""
+        if (key := names.key_of(root)) in self._outlines:
+            own = names.leaves(like, root)
+            return names.mapped(
+                self._outlines[key], root, lambda path, at: self._as_saved(path, at, own.get(path))
+            )
+        keyed = names.mapped(like, root, self._want)
+        if root and not isinstance(keyed, _Key):
+            for added in sorted(self._saved.under(key) - self._wanted.keys()):
+                if added not in self._saved.tensors:
+                    self._graft(keyed, added, added.removeprefix(f"{key}."))
+        return keyed
+
+    def _as_saved(self, path: names.Path, where: str | None, own: Any) -> Any:
+        key = names.key_of(path)
+        self._saved.check_not_apart(key)
+        if where is None:
+            self._wanted[key] = None
+            return _Key(key)
+        saved = self._saved.tensors[key]
+        if isinstance(own, torch.Tensor) and own.shape == saved.size:
+            return self._want(path, torch.empty_like(own, dtype=saved.properties.dtype))
+        if where == SHARDED:
+            raise ValueError(f"nothing shows how its {key} is to be sharded; {_OR_ELSE}")
+        return self._want(path, self._saved.empty(key, where))
+
+    def _graft(self, keyed: Any, key: str, rest: str) -> None:
+        """DCP makes each key of a dict a string, so only a word is sure to have been one."""
+        self._saved.check_not_apart(key)
+        *way, last = rest.split(".")
+        for word in (*way, last):
+            is_sure = word.isidentifier() and word not in ("None", "True", "False")
+            if not (isinstance(keyed, dict) and (is_sure or word in keyed)):
+                raise no_place(key)
+            holder, keyed = keyed, keyed.setdefault(word, {})
+        holder[last], self._wanted[key] = _Key(key), None
 
     def _prefix(
         self, name: str, like: Any, is_optimizer: bool, prefixes: Mapping[str, str | None]
     ) -> str | None:
         if name in prefixes:
             return prefixes[name]
+        if name in self._outlines:
+            return name
         if is_optimizer:  # whose groups may go by their numbers, or by their parameters' names
             first = next((key for group in like["param_groups"] for key in group["params"]), 0)
             by_name = f"param_groups.{first}.lr"
@@ -157,7 +260,7 @@ class Load:
         """A new one has no state yet, so the checkpoint says which there is."""
         called = names.of_parameters(optimizer, own, self._state.objects)
         parameters = dict(zip(called, parameters_of(optimizer), strict=False))
-        numbers = range(len(own["param_groups"]))
+        numbers = range(len(own["param_groups"]) + 1)  # training may have added one
         listed = [names.key_of([*root, "param_groups", at, "params"]) for at in numbers]
         for key in listed:
             self._saved.check_not_apart(key)
@@ -200,12 +303,29 @@ class Load:
             raise ValueError(f"nothing shows how its {key} is to be sharded")
         return own if isinstance(own, torch.Tensor) else None
 
-    def _fetched(self, keyed: Any, prefix: str) -> Any:
-        left = (key for key in self._saved.tensors.keys() - self._wanted if self._takes_all)
-        if extra := sorted(key for key in left if _without_a_shard(key).startswith(f"{prefix}.")):
-            raise ValueError(f"its {extra[0]} has no place here")
-        found = self._saved.fetch(self._wanted)
-        return _filled(keyed, found)
+
+def outlines_of(state: State, tree: Mapping[str, Any]) -> dict[str, Any]:
+    """By their keys, the containers in `names.named`, with the kind of device for each tensor.
+
+    DCP keeps neither a container's class, nor its keys' types, nor one that is empty.
+    """
+    parts: dict[str, Any] = {}
+    for name, each in zip(names.of_objects(state.objects), state.objects, strict=True):
+        if isinstance(each, torch.nn.Module):
+            parts |= {f"{name}.{k}": v for k, v in tree[name].items() if not torch.is_tensor(v)}
+        elif not (isinstance(each, Optimizer) and "param_groups" in tree[name]):
+            parts[name] = tree[name]
+    return {key: names.mapped(each, (), _where) for key, each in parts.items()}
+
+
+def no_place(key: str) -> ValueError:
+    return ValueError(f"its {key} has no place here; {_OR_ELSE}")
+
+
+def _where(_: names.Path, leaf: Any) -> str | None:
+    if not isinstance(leaf, torch.Tensor):
+        return None
+    return leaf.device.type if skeleton.local(leaf) is leaf else SHARDED
 
 
 class _Key(str):
@@ -213,10 +333,11 @@ class _Key(str):
 
 
 def _filled(keyed: Any, found: Mapping[str, Any]) -> Any:
-    if type(keyed) is dict:
-        return {key: _filled(each, found) for key, each in keyed.items()}
-    if type(keyed) in (list, tuple):
-        return type(keyed)(_filled(each, found) for each in keyed)
+    if isinstance(keyed, dict):
+        for key, each in keyed.items():
+            keyed[key] = _filled(each, found)
+    elif type(keyed) is list:
+        return [_filled(each, found) for each in keyed]
     return found[keyed] if isinstance(keyed, _Key) else keyed
 
 

@@ -4,9 +4,11 @@ The keys are those that `dcp.save({"model": ..., "optimizer": ...})` would give 
 `get_state_dict`: wrappers leave no trace, and an optimizer's state goes by its parameters' names.
 """
 
+import copy
 import re
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from itertools import count
 from typing import Any
 
 import torch
@@ -17,6 +19,7 @@ from firstfault.torch.state.tracked import State
 
 STEP, BATCHES = "step", "batches"
 LOOSE = "parameters"  # that are in no module
+OURS = "firstfault"  # what an export holds beside the objects' state
 
 _WRAPPERS = re.compile(r"\b(_orig_mod|_checkpoint_wrapped_module|_fsdp_wrapped_module)\.")
 
@@ -75,6 +78,19 @@ def of_parameters(optimizer: Optimizer, state: Any, objects: Sequence[object]) -
     return {index: keys.get(each, str(index)) for index, each in zip(indices, own, strict=False)}
 
 
+def of_all_parameters(state: State) -> list[str]:
+    """In the order of `State.parameters`."""
+    modules = zip(of_objects(state.objects), state.objects, strict=True)
+    keys = {
+        parameter: f"{name}.{unwrapped(each, key)}"
+        for name, each in reversed([*modules])
+        if isinstance(each, torch.nn.Module)
+        for key, parameter in each.named_parameters()
+    }
+    loose = (f"{LOOSE}.{at}" for at in count())
+    return [keys.get(each) or next(loose) for each in state.parameters()]
+
+
 def renamed(each: object, state: Any, objects: Sequence[object]) -> Any:
     if isinstance(each, torch.nn.Module) and isinstance(state, Mapping):
         return {unwrapped(each, str(key)): value for key, value in state.items()}
@@ -91,11 +107,14 @@ def renamed(each: object, state: Any, objects: Sequence[object]) -> Any:
 
 
 def mapped(value: Any, path: Path, change: Callable[[Path, Any], Any]) -> Any:
-    """With each leaf changed. As for DCP, a sequence of plain values is one leaf."""
+    """With each leaf changed. As for DCP, a tuple is one leaf, and so is a list of plain values."""
     if isinstance(value, Mapping):
-        return {key: mapped(each, (*path, str(key)), change) for key, each in value.items()}
+        changed = copy.copy(value) if isinstance(value, dict) else {}  # a Counter stays one
+        for key, each in value.items():
+            changed[key] = mapped(each, (*path, str(key)), change)
+        return changed
     if _has_parts(value) and not isinstance(value, torch.Tensor):
-        return type(value)(mapped(each, (*path, at), change) for at, each in enumerate(value))
+        return [mapped(each, (*path, at), change) for at, each in enumerate(value)]
     return change(path, value)
 
 
@@ -106,6 +125,6 @@ def leaves(value: Any, path: Path = ()) -> dict[Path, Any]:
 
 
 def _has_parts(value: Any) -> bool:
-    if type(value) in (list, tuple):
+    if isinstance(value, list):
         return any(map(_has_parts, value))
     return isinstance(value, Mapping | torch.Tensor)

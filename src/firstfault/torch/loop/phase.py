@@ -3,13 +3,16 @@
 A script with no phases is in phase 0, whose opening lines are those after `track`.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from functools import partial
 from pathlib import Path
 
 import xxhash
+from msgspec.structs import replace
 
 from firstfault.torch.checkpoints.saving import IDLE_LINES, LINES, Checkpoints
 from firstfault.torch.loop import callers, pruning
+from firstfault.torch.loop.bookmark import Bookmark, Lines
 from firstfault.torch.loop.commit import CommitPoint
 from firstfault.torch.loop.course import Position, name_of
 from firstfault.torch.loop.life import Opening
@@ -32,10 +35,34 @@ class Phase:
         self._versions: list[int] = []  # of the weights, as `track` returned
         self._at_end = b""  # a digest of all that a writer held as its loop ended
         self._state_at_end = b""  # and of its shared state alone
+        self._marked = b"", b""  # the state and its setup, as it opened, or as its loop ended
+        self.on_close: list[Callable[[], None]] = []
 
     def digest(self) -> bytes:
         with self._point.whole_state():
             return self._point.state.digest()
+
+    def mark(self) -> None:
+        self._marked = self._marks()
+
+    def _marks(self) -> tuple[bytes, bytes]:
+        setup = self._point.state.setup.whole()
+        return self.digest(), digests.of_tree([setup["requires_grad"], setup["counts"]])
+
+    def bookmark(self, start: Start | None) -> Bookmark:
+        """For an export. `start` is there until the process has entered a loop."""
+        course = self._point.course
+        at = partial(Bookmark.of, course)
+        if self.number > course.phase and not (start and start.is_again(self.number)):
+            lines = Lines.NONE if self._marked == self._marks() else Lines.UNKNOWN
+            return replace(at(lines), phase=self.number, name=name_of(self.item), has_ended=False)
+        if self.have_begun and not self.number:
+            return at(Lines.ALL)
+        if start:
+            is_as_loaded = start.knows_its_loop and not (course.is_closed or self.has_changed_state)
+            return at(Lines.TO_THE_LOOP if is_as_loaded else Lines.UNKNOWN)
+        has_run_on = self.number and course.ending and self._marked != self._marks()
+        return at(Lines.SOME_AFTER_IT if has_run_on else Lines.TO_THE_LOOP)
 
     # Before its loop.
 
@@ -54,7 +81,8 @@ class Phase:
         if start:
             start.open_phase(number)
         self._point.state.setup.note_opening()
-        self._at_opening, self._pruned = self.digest(), pruning.pruned(self._point.state.modules)
+        self.mark()
+        self._at_opening, self._pruned = self._marked[0], pruning.pruned(self._point.state.modules)
 
     def note_write(
         self, path: Path, once: bool, start: Start | None, is_early: bool
@@ -101,13 +129,16 @@ class Phase:
     def note_end(self) -> None:
         course = self._point.course
         if self.number and self._checkpoints.has_begun(course.step):
-            self._state_at_end = self.digest()
+            self._state_at_end = self._marked[0]
             self._at_end = self._digest_of_all() if course.ending == "total" else b""
 
     def close(self, ends_the_phases: bool = False) -> None:
         """A rerun can do without lines that have changed nothing, unless they leave the phases."""
         step, before, state = self._point.course.step, self._at_end, self._state_at_end
+        notes = self.on_close
         self.forget_end()
+        for note in notes:
+            note()
         if before and not ends_the_phases and before == self._digest_of_all():
             self._checkpoints.note_lines(step, IDLE_LINES)
         if state:
@@ -115,6 +146,7 @@ class Phase:
 
     def forget_end(self) -> None:
         self._at_end = self._state_at_end = b""
+        self.on_close = []
 
     def _digest_of_all(self) -> bytes:
         point = self._point

@@ -78,6 +78,9 @@ class ResumedStep(int):
             self._remaining.append(other - index(self))
         return other - index(self)
 
+    def is_added_to(self, total: int) -> bool:
+        return isinstance(total, Counted) and index(total) - index(self) not in self._remaining
+
     def has_counted(self, length: int, total: int) -> bool:
         """Whether `total` is so many steps from here, or a limit that cuts those short."""
         step = index(self)
