@@ -18,7 +18,7 @@ from msgspec import Struct
 
 from firstfault.torch import skeleton
 
-FORMAT = 6  # formats 2 and 3 differ in their headers, and have no streams. 4 has no trails in those
+FORMAT = 7  # formats 2 and 3 differ in their headers, and have no streams. 4 has no trails in those
 OLDEST_FORMAT = 2
 PIECE_BYTES = 4 << 20  # small enough to stay in a core's cache between two passes over it
 
