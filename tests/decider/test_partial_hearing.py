@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from firstfault import records
 from firstfault.job.view import Checkpoint
 from firstfault.recovery.requests import Refused
-from firstfault.wire.messages import Duty, Unheard
+from firstfault.wire.messages import Duty, Late, Unheard
 from tests.decider.site import Site
 from tests.decider.test_rollbacks import plans
 from tests.decider.test_spares import Racks
@@ -56,6 +56,8 @@ def test_a_save_that_was_asked_for_is_waited_for(trouble):
 def test_evicting_the_last_trainer_once_it_has_stopped_has_the_replica_that_sits_out_save():
     site = one_sits_out()
     site._decider._roster.motion.hear = lambda *_: None  # no rank moves from here on
+    usual, hung = site._duty, (Late(3, "idle", 5.5, 0.1),)
+    site._duty = lambda replica, broken: replace(usual(replica, broken), late=hung * replica)
     site.wait(5.5)
     site.ask(records.Evict(("h3",)))
     assert has_saved(site)

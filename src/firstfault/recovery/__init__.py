@@ -20,6 +20,9 @@ healing, unstarted, retries     ranks that fail to heal or to start; when anothe
 closings, sanctions             how a verdict closes, and what that means for its hosts
 fatal_records                   those that get no verdict
 returns, witnesses              how a host that was replaced comes back to the pool
+gate                            the check of every verdict and plan, with these rules of its own:
+hearing, withdrawals            what is not heard is no evidence; no live replica is replaced
+planned_work                    evictions and resizes, one change at a time
 evictions, moves                those that wait, so as to roll nothing back, or to lose no batch
 resizing, rollbacks             another number of replicas; an earlier checkpoint
 sit_out                         going on without a replica, and taking it back

@@ -2,7 +2,7 @@
 
 Such a host is set aside at once, and keeps its ranks until then, or for the job's time-out, but
 only until the job stalls. No later eviction may leave too few hosts for it. If a fault does,
-it waits for spares. Before it does roll the job back, a replica with later steps saves them.
+it waits for spares.
 
 A holder leaves in the same way if it has failed a test, or may have a new fatal record.
 """
@@ -12,10 +12,9 @@ from math import inf
 from firstfault.observe.roster import Roster
 from firstfault.observe.supply import Supply
 from firstfault.pool.standing import Kind
-from firstfault.records import Plan, Rescue
+from firstfault.records import Plan
 from firstfault.recovery.planner import Planner
 from firstfault.recovery.replicas import BEFORE_A_STEP
-from firstfault.recovery.rescue import Rescues
 from firstfault.recovery.retries import Hold
 from firstfault.recovery.state import JobState
 
@@ -35,16 +34,14 @@ def is_worth_a_wait(
         return False  # nobody can rejoin a job that does not move
     if not isinstance(plan, Plan) or plan.scope != "full" or not state.has_trained:
         return False
+    return leaves_enough(state, hosts)
+
+
+def leaves_enough(state: JobState, hosts: list[str]) -> bool:
+    """Whether the job could train on without these hosts, once every other replica has joined."""
     going = state.topology.closure(state.replicas_on(hosts))
     staying = set(range(state.job.dp)) - going - set(state.view.parked)
     return state.job.elastic and len(staying) >= state.job.min_replicas
-
-
-def may_need_a_save(state: JobState, plan: Plan | Hold | None) -> bool:
-    """Whether the plan would roll back past a replica that sits out, or that would survive."""
-    if not isinstance(plan, Plan) or plan.scope != "full":
-        return False
-    return bool(state.replicas.sitting) or plan.escalation == "below_min_replicas"
 
 
 def would_go_unheard(roster: Roster, plan: Plan | Hold | None, now_s: float) -> bool:
@@ -73,15 +70,15 @@ class WaitingEvictions:
     def __init__(self, state: JobState, roster: Roster) -> None:
         self._state, self._roster = state, roster
         self._since_s, self._is_renewed = inf, False
-        self._rescues = Rescues(state, roster)
+        self._hosts: set[str] = set()
 
-    def hosts(self) -> list[str]:
-        hosts = waiting_hosts(self._state)
-        if not hosts:
+    def follow(self, hosts: list[str]) -> None:
+        """Those that wait. Once one has gone, the rest get their time anew."""
+        if not self._hosts.issubset(hosts):
             self._since_s, self._is_renewed = inf, False
-        return hosts
+        self._hosts = set(hosts)
 
-    def plan(self, hosts: list[str], supply: Supply, now_s: float) -> Plan | Rescue | Hold | None:
+    def plan(self, hosts: list[str], supply: Supply, now_s: float) -> Plan | Hold | None:
         state, self._since_s = self._state, min(self._since_s, now_s)
         if self._roster.is_deaf(now_s):  # it cannot tell whether a replica is ready to join
             self._since_s = now_s
@@ -95,8 +92,4 @@ class WaitingEvictions:
             return Hold("other replicas have yet to get the state")
         if would_go_unheard(self._roster, plan, now_s):
             return Hold("no host is heard")
-        held = [incident.verdict for incident in state.held()]
-        if isinstance(plan, Plan) and (save := self._rescues.wanted(held, plan, supply, now_s)):
-            is_asked = state.view.rescuer == save.replica
-            return Hold(f"replica {save.replica} is saving its state first") if is_asked else save
         return plan

@@ -139,5 +139,5 @@ class StalledHealing:
     def _movable(self, hosts: Iterable[str]) -> list[str]:
         """Replacing a host that also serves a live replica would restart that one too."""
         state = self._state
-        healing, replicas_at = set(state.view.healing), state.topology.replicas_at
-        return [host for host in hosts if replicas_at(state.places[host]) <= healing]
+        out = {*state.view.healing, *state.view.parked}
+        return [host for host in hosts if state.replicas_on([host]) <= out]

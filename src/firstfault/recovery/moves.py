@@ -17,13 +17,14 @@ from collections.abc import Collection
 from firstfault.observe.roster import Roster
 from firstfault.observe.supply import Supply
 from firstfault.records import Leave, Plan
-from firstfault.recovery.evictions import has_stalled
+from firstfault.recovery.evictions import has_stalled, leaves_enough
 from firstfault.recovery.planner import Planner
 from firstfault.recovery.replicas import BEFORE_A_STEP, State
 from firstfault.recovery.retries import Hold
 from firstfault.recovery.state import JobState
 
 _ON_THEIR_WAY = (State.STARTING, State.OUT, *BEFORE_A_STEP)
+STEPS_IN_A_TURN = 4  # for the last replacement to be admitted and to join, and for a seat to pass
 
 
 def go_in_turn(state: JobState) -> bool:
@@ -32,10 +33,12 @@ def go_in_turn(state: JobState) -> bool:
     return bool(state.job.standby) and state.has_trained and not is_held
 
 
-def patience_s(state: JobState) -> float:
+def patience_s(state: JobState, roster: Roster) -> float:
     """For one replica's turn, which may take the start of the last one's replacement."""
     timing = state.job.timing
-    return max(state.job.policy.join_timeout_s, timing.collective_timeout_s + timing.resync_s)
+    steps_s = STEPS_IN_A_TURN * roster.motion.step_s(timing)
+    start_s = max(timing.collective_timeout_s, steps_s) + timing.resync_s
+    return max(state.job.policy.join_timeout_s, start_s)
 
 
 class Moves:
@@ -51,24 +54,28 @@ class Moves:
     def next_step(
         self, hosts: Collection[str], supply: Supply, now_s: float
     ) -> Plan | Leave | Hold | None:
-        """None if the next of these hosts cannot go by itself, with the others training on."""
+        """None if the next of these hosts could not go by itself, even after a wait."""
         state, replicas = self._state, self._state.replicas
         is_new = not 0 < self._turn[0] <= len(hosts) or self._roster.is_deaf(now_s)
         self._turn = len(hosts), now_s if is_new else self._turn[1]
         host = min(hosts, key=self._order)
         plan = Planner(state, supply, {}).for_eviction([host], state.aside[host].reason)
+        is_overdue = now_s - self._turn[1] > patience_s(state, self._roster)
+        cannot_wait = is_overdue or has_stalled(state, self._roster, now_s)
+        going = state.topology.closure(state.replicas_on([host]))
+        coming = replicas.that_are(*_ON_THEIR_WAY)
         if not isinstance(plan, Plan) or plan.scope == "full":
-            return None
+            if cannot_wait or not (coming - going and leaves_enough(state, [host])):
+                return None
+            return Hold(f"replica {min(coming - going)} has yet to get the state")
         if self._roster.is_deaf(now_s):
             return Hold("no host is heard")
-        is_overdue = now_s - self._turn[1] > patience_s(state)
-        is_idle = not any(map(state.view.trains, plan.replicas))
-        if is_idle or is_overdue or has_stalled(state, self._roster, now_s):
+        if cannot_wait or not any(map(state.view.trains, plan.replicas)):
             return plan
         if replicas.that_are(*BEFORE_A_STEP).intersection(plan.replicas):
             return Hold(f"replica {plan.replicas[0]} may be about to take a seat")
         if len(replicas.that_are(State.TRAINING).difference(plan.replicas)) < state.sized.seats:
-            coming = replicas.that_are(*_ON_THEIR_WAY).difference(plan.replicas)
+            coming = coming.difference(plan.replicas)
             return Hold(f"replica {min(coming)} has yet to join as a standby") if coming else plan
         if state.view.leaving != plan.replicas:
             return Leave(plan.replicas)

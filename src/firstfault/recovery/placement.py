@@ -17,6 +17,8 @@ class Placement:
     barred: Collection[str]  # hosts that may not keep a place
     spares: list[str]  # best first
     immovable: Collection[str] = ()  # hosts that may keep a place, and take no other
+    idle: frozenset[int] = frozenset()  # replicas that have no ranks, and are to get none
+    running: frozenset[int] = frozenset()  # those that run on, so that their hosts must stay
     moves: dict[int, str] = field(default_factory=dict)
     parked: set[int] = field(default_factory=set)
 
@@ -27,6 +29,9 @@ class Placement:
         """Those that hold the places in question, once the moves are made."""
         return set(map(self.holder, self.holders))
 
+    def served(self, place: int) -> set[int]:
+        return set(self.topology.replicas_at(place)) - self.idle
+
     def move(self, places: Iterable[int]) -> None:
         """Hands these places to spares, as far as the spares go."""
         for place in places:
@@ -36,8 +41,9 @@ class Placement:
     def fill(self, replicas: Iterable[int], *, at_least: int = 0) -> None:
         """Replaces every barred holder, and parks the replicas that the spares do not cover.
 
-        Replicas that are tied together run together or not at all. To reach `at_least` running
-        replicas, the neediest give up their sound hosts to the others.
+        So is one whose barred holder must stay for now. Replicas that are tied together run
+        together or not at all. To reach `at_least` running replicas, the neediest give up their
+        sound hosts to the others.
         """
         blocks = sorted(self._blocks(replicas), key=lambda block: len(self._gaps(block)))
         running = 0
@@ -46,11 +52,12 @@ class Placement:
             while running < at_least and blocks and len(self._gaps(block)) > len(self.spares):
                 self._dissolve(blocks.pop())
             gaps = self._gaps(block)
-            if len(gaps) <= len(self.spares):
+            free = [place for place in gaps if self.running.isdisjoint(self.served(place))]
+            if len(gaps) <= len(self.spares) and free == gaps:
                 self.moves.update({place: self.spares.pop(0) for place in gaps})
                 running += len(block)
             else:
-                self.moves.update({place: "" for place in gaps if self.holder(place)})
+                self.moves.update({place: "" for place in free if self.holder(place)})
                 self.parked.update(block)
 
     def retire(self, replicas: Collection[int], first: int) -> None:
@@ -70,7 +77,7 @@ class Placement:
         self.parked.update(block)
         gaps = self._gaps(block)
         for place in places_of(self.topology, block):
-            if self.topology.replicas_at(place) <= self.parked:
+            if self.served(place) <= self.parked:
                 if place not in gaps and self.holder(place) not in self.immovable:
                     self.spares.append(self.holder(place))
                 self.moves[place] = ""

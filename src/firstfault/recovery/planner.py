@@ -159,7 +159,7 @@ class Planner:
         self._barred.update(
             host
             for host in self._supply.unreachable  # one that also serves a live replica stays
-            if host in places and self._topology.replicas_at(places[host]) <= parked
+            if host in places and self._state.replicas_on([host]).issubset(self._view.parked)
         )
         placement = self._placement(parked)
         placement.fill(parked)
@@ -240,7 +240,7 @@ class Planner:
         """Those that are `moving` go to spares whole, if that leaves one for each other suspect."""
         placement = self._placement(replicas)
         # A host that also serves a healthy replica stays where it is.
-        own = [p for p in placement.holders if self._topology.replicas_at(p) <= moving]
+        own = [p for p in placement.holders if placement.served(p) <= moving]
         others = {self._state.places.get(host) for host in self._supply.suspected} - {None, *own}
         swaps_whole = self._job.policy.swap == "replica" and trigger != "eviction"
         if swaps_whole and len(own) + len(others) <= len(placement.spares):
@@ -339,13 +339,13 @@ class Planner:
 
     def _replace_doubtful(self, placement: Placement, places: list[int]) -> None:
         """Struck roots, and hosts that are in doubt, may stay, but only for want of a spare."""
-        running = [p for p in places if not self._topology.replicas_at(p) <= placement.parked]
+        running = [p for p in places if not placement.served(p) <= placement.parked]
         supply, noted = self._supply, self._state.standings.noted
         stuck = self._closings.hosts_waiting("stuck", "absent", "cut")
         for doubtful in (self._roots, stuck, supply.unreachable, supply.away, noted):
             placement.move(place for place in running if placement.holder(place) in doubtful)
 
-    def _placement(self, replicas: Iterable[int]) -> Placement:
+    def _placement(self, replicas: Set[int]) -> Placement:
         places = places_of(self._topology, replicas)
         holders = {place: self._view.holder(self._job, place) for place in places}
         immovable = self._state.standings.noted.keys() | self._closings.hosts_waiting(
@@ -354,7 +354,9 @@ class Planner:
         immovable.update(self._supply.unready, self._supply.unreachable, self._supply.away)
         unfit = self._barred | self._roots | immovable.difference(self._supply.unreachable)
         spares = [host for host in self._supply.spares if host not in unfit]
-        return Placement(self._topology, holders, self._barred, spares, immovable)
+        idle = frozenset(self._view.parked) - replicas
+        running = frozenset(range(self._state.job.dp)) - idle - replicas
+        return Placement(self._topology, holders, self._barred, spares, immovable, idle, running)
 
     def _ended_writers(self, verdicts: Mapping[int, Verdict]) -> dict[str, int]:
         lineage, known = self._view.lineage, self._supply.checkpoint

@@ -12,12 +12,7 @@ from firstfault.observe.roster import Roster
 from firstfault.records import Record, Request
 from firstfault.recovery import resizing, rollbacks
 from firstfault.recovery.ending import stopped
-from firstfault.recovery.evictions import (
-    is_worth_a_wait,
-    may_need_a_save,
-    waiting_hosts,
-    would_go_unheard,
-)
+from firstfault.recovery.evictions import is_worth_a_wait, waiting_hosts, would_go_unheard
 from firstfault.recovery.moves import go_in_turn
 from firstfault.recovery.planner import Planner
 from firstfault.recovery.retries import Hold
@@ -92,10 +87,8 @@ def resolve(
             plan = _acting(state, planner, not state.paused).for_eviction(request.hosts, reason)
             _keep_room_for(waiting_hosts(state), request.hosts, planner)
             holders = [host for host in request.hosts if host in state.places]
-            waits = may_need_a_save(state, plan) or would_go_unheard(roster, plan, now_s)
-            waits &= not state.paused
-            if go_in_turn(state) and not request.now and _can_wait(plan, holders, planner):
-                waits = True
+            waits = would_go_unheard(roster, plan, now_s) and not state.paused
+            waits |= not request.now and _takes_its_turn(plan, state)
             if waits or not holders or is_worth_a_wait(state, roster, plan, holders, now_s):
                 plan = None
             return records.Evict(request.hosts, reason, _unless_held(plan))
@@ -112,14 +105,12 @@ def resolve(
     return request
 
 
-def _can_wait(
-    plan: records.Plan | Hold | None, holders: list[str], planner: Callable[[bool], Planner]
-) -> bool:
-    """Whether the hosts can go in turn. A plan that answers a verdict is due now."""
+def _takes_its_turn(plan: records.Plan | Hold | None, state: JobState) -> bool:
+    """Whether it is left to the queue of planned work. A plan that answers a verdict is due now."""
     if not isinstance(plan, records.Plan) or plan.incidents:
         return False
-    first = planner(False).for_eviction(holders[:1], "")
-    return isinstance(first, records.Plan) and first.scope == "partial"
+    is_held = state.paused or state.view.stopping
+    return go_in_turn(state) or (resizing.is_shrinking(state) and not is_held)
 
 
 def _inherited(request: records.Begin, state: JobState) -> Checkpoint | None:

@@ -13,9 +13,10 @@ from firstfault.job.spec import MAX_RANKS
 from firstfault.job.topology import Topology
 from firstfault.observe.roster import Roster
 from firstfault.records import Replan, Resize
+from firstfault.recovery.evictions import waiting_hosts
 from firstfault.recovery.placement import places_of
 from firstfault.recovery.planner import Planner
-from firstfault.recovery.replicas import BEFORE_A_STEP, State
+from firstfault.recovery.replicas import BEFORE_A_STEP, WITHDRAWN, State
 from firstfault.recovery.retries import Hold
 from firstfault.recovery.state import JobState
 from firstfault.recovery.supplies import Supplies
@@ -26,6 +27,10 @@ _OWN_DATA = (
     "nothing shows that any replica can train any batch, so samples might be skipped or trained "
     "twice; use global_batches, or read data only by step.batch, with no stream or loader in own="
 )
+
+
+def is_shrinking(state: JobState) -> bool:
+    return state.is_resizing and state.wanted_size < state.sized.seats
 
 
 def why_not(size: int, state: JobState, roster: Roster, now_s: float) -> str:
@@ -59,11 +64,11 @@ def _why_no_shape(size: int, state: JobState) -> str:
 
 
 def _why_no_hosts(size: int, state: JobState, roster: Roster, now_s: float) -> str:
-    """Parked replicas have the first claim. A spare need not be ready, as one just freed is not."""
+    """Parked replicas and evictions have the first claim. A spare need not be ready yet."""
     if (dp := state.job.at_size(size).dp) < state.sized.dp:
-        return ""
+        return _why_too_few_stay(size, state)
     places = places_of(Topology(state.job.grown(dp)), range(dp))
-    needed = len(set(places).difference(state.places.values()))
+    needed = len(set(places).difference(state.places.values())) + len(waiting_hosts(state))
     unheard = roster.agreed_unheard_s(state.known, now_s)
     beats, sound = roster.beats, (host for host in state.pool() if host not in unheard)
     if (free := sum(host in beats and not beats[host].broken for host in sound)) >= needed:
@@ -71,6 +76,16 @@ def _why_no_hosts(size: int, state: JobState, roster: Roster, now_s: float) -> s
     return (
         f"there are too few hosts for {size} replicas: the pool has {free} sound spares, of the "
         f"{needed} needed; run `firstfault spares add`, or `firstfault release` a repaired host"
+    )
+
+
+def _why_too_few_stay(size: int, state: JobState) -> str:
+    staying = set(range(state.job.at_size(size).dp))
+    if len(staying.difference(state.view.parked)) >= state.job.min_replicas:
+        return ""
+    return (
+        f"replica {min(staying.intersection(state.view.parked))} would stay and has no ranks, "
+        "which leaves fewer than min_replicas; resize once it trains again"
     )
 
 
@@ -92,17 +107,29 @@ class Resizing:
         if not self._can_be_dealt_anew():
             is_sure = steps > STEPS_TO_TELL
             return Resize(state.sized.seats, _OWN_DATA) if is_sure else Hold(_OWN_DATA)
+        supply, has_begun = self._supplies.at(now), self._has_withdrawn()
         # A job that takes no step may be ending, or its lead may be exporting the model.
-        if not steps:
+        if not (steps or has_begun):
             return Hold("the job has yet to finish another step")
-        supply = self._supplies.at(now)
-        if state.wanted_size < state.sized.seats:
-            staying = set(range(state.job.at_size(state.wanted_size).dp)).difference(supply.dead)
-            if len(staying & state.replicas.that_are(State.TRAINING)) < state.job.min_replicas:
+        staying = set(range(state.job.at_size(state.wanted_size).dp))
+        if is_shrinking(state):
+            why = _why_too_few_stay(state.wanted_size, state)
+            if why and not Planner(state, supply, {}).for_refill():
+                return Resize(state.sized.seats, why)
+            holding = staying.difference(supply.dead) & state.replicas.that_are(State.TRAINING)
+            if len(holding) < state.job.min_replicas:
                 return Hold("too few of the replicas that stay hold the state")
-        elif joining := state.replicas.that_are(*BEFORE_A_STEP):  # a regroup would set it back
+        joining = state.replicas.that_are(*BEFORE_A_STEP) & staying
+        if joining and not has_begun:  # a regroup would set it back
             return Hold(f"replica {min(joining)} is joining")
         return Replan(Planner(state, supply, {}).for_resize(state.wanted_size))
+
+    def _has_withdrawn(self) -> bool:
+        """Whether the replicas that are to retire have left the view, by a regroup of its own."""
+        state = self._state
+        retiring = range(state.job.at_size(state.wanted_size).dp, state.sized.dp)
+        out = state.replicas.that_are(State.OUT).intersection(retiring)
+        return any(state.replicas.sitting[each].reason == WITHDRAWN for each in out)
 
     def _can_be_dealt_anew(self) -> bool:
         """A job with standbys has been refused at its start, unless it can.

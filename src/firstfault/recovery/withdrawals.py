@@ -5,8 +5,9 @@ every agent may be cut off just as it is sent. So such a replica goes in two rec
 takes it out of the view, and can be taken back like any sit-out. The plan follows once an agent of
 that replica or of one that stays holds that view, which ranks pass on with every message.
 
-A replica with a dead process or device, or in a mismatch, can finish no step, and gets its plan
-at once.
+A replica with a dead process, or in a mismatch, can finish no step, and gets its plan at once.
+Ranks can outlive a fatal record, so its plan goes with its verdict only if agents are heard after
+the record was made.
 """
 
 from collections.abc import Iterator
@@ -17,7 +18,8 @@ from msgspec.structs import replace
 from firstfault import records
 from firstfault.attribution.verdict import Finding, Verdict
 from firstfault.effects import Now
-from firstfault.observe.roster import Roster
+from firstfault.evidence.events import Event
+from firstfault.observe.roster import BEAT_SLACK, Roster
 from firstfault.records import Plan, Record
 from firstfault.recovery.replicas import IN_VIEW, WITHDRAWN, State
 from firstfault.recovery.sanctions import has_record
@@ -33,6 +35,13 @@ class Withdrawals:
         self._state, self._roster, self._supplies = state, roster, supplies
         self._left_at: dict[int, int] = {}  # by replica: the slot at which it last left the view
         self._due_at_s = -inf
+        self._posted_at_s = self._told_at_s = -inf  # the latest fatal records: by the API, an agent
+
+    def on_event(self, event: Event, now_s: float) -> None:
+        if event.is_fatal_record and event.snapshot:
+            self._told_at_s = now_s
+        elif event.is_fatal_record:
+            self._posted_at_s = now_s
 
     def on_record(self, record: Record, now_s: float) -> None:
         if isinstance(record, records.SitOut | records.Withdraw):
@@ -53,7 +62,10 @@ class Withdrawals:
         if not (record and plan and (able := self._able(record, plan, now))):
             return record
         self._due_at_s = now.mono_s
-        if isinstance(record, records.Ruling):  # a verdict waits for nothing
+        if isinstance(record, records.Ruling):
+            is_new = now.mono_s - self._posted_at_s < BEAT_SLACK * self._roster.timing.heartbeat_s
+            if is_new and any(each.trouble == "broken" for each in record.verdict.findings):
+                return None  # a verdict waits for nothing but the next heartbeat
             is_routine = record.verdict.findings[0].trouble in ("slow", "flaky", "wrong")
             return replace(record, plan=None, held="" if is_routine else LEAVES_FIRST)
         in_view = tuple(each for each in able if self._state.replicas[each].state in IN_VIEW)
@@ -67,12 +79,20 @@ class Withdrawals:
             return []
         able = {each for each in plan.replicas if replicas[each].state in (*IN_VIEW, State.OUT)}
         findings = (f for verdict in self._verdicts(record, plan) for f in verdict.findings)
-        for finding in filter(_ends_its_steps, findings):
+        is_told = isinstance(record, records.Ruling) and self._is_in_touch(staying, now.mono_s)
+        for finding in (each for each in findings if _ends_its_steps(each, is_told)):
             ranks = map(state.topology.replica, finding.ranks)
             able -= state.topology.closure(state.replicas_on(finding.hosts).union(ranks))
         able -= {each for each in able if self._is_known_to_be_out(each, staying)}
         dead = state.topology.closure(self._supplies.at(now).dead) if able else set()
         return sorted(able - dead)
+
+    def _is_in_touch(self, staying: frozenset[int], now_s: float) -> bool:
+        """Whether an agent has just been heard, and since any fatal record was posted."""
+        roster = self._roster
+        since_s = max(self._posted_at_s, roster.read_s(now_s) - roster.patience_s)
+        hosts = (host for each in staying for host in self._hosts(each) if host in roster.beats)
+        return self._told_at_s > since_s or any(roster.heard_at_s(h) > since_s for h in hosts)
 
     def _verdicts(self, record: Record, plan: Plan) -> Iterator[Verdict]:
         if isinstance(record, records.Ruling):
@@ -98,5 +118,8 @@ class Withdrawals:
         return (state.view.holder(state.job, place) for place in state.topology.places_of(replica))
 
 
-def _ends_its_steps(finding: Finding) -> bool:
+def _ends_its_steps(finding: Finding, is_told: bool) -> bool:
+    """If its plan `is_told` to agents at once, the step in flight is the last."""
+    if finding.trouble == "broken" and not is_told:
+        return False
     return has_record(finding) or bool(finding.proof and finding.proof.shape == "disagreement")

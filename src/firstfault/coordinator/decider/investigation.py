@@ -31,6 +31,7 @@ from firstfault.job.view import View
 from firstfault.observe.roster import Roster
 from firstfault.records import Plan
 from firstfault.recovery import returns
+from firstfault.recovery.holds import hears_a_trainer
 from firstfault.recovery.incidents import Incidents
 from firstfault.recovery.placement import places_of
 from firstfault.recovery.state import JobState
@@ -187,6 +188,7 @@ class Investigation:
         behind = len(open_evidence.lagging_since_s.keys() - unheard_s.keys()) > MANY_HOSTS
         is_deaf = not any(roster.is_heard(host, now_s) for host in state.known)
         stuck = open_evidence.stalled and not (behind or is_deaf or roster.is_moving(now_s))
+        stuck = stuck and self._has_word_of_a_trainer(now_s)
         # A check has a time-out of its own, and new ranks would only wait for it again.
         stuck = stuck and not being_checked(state, roster, now_s)
         stalled_s = self._patience.age_s(
@@ -227,6 +229,12 @@ class Investigation:
             refines=next(unproved, None) or self._overtook(events),
         )
         return examine(bundle)
+
+    def _has_word_of_a_trainer(self, now_s: float) -> bool:
+        """A replica that is out of the view stands still whatever the job does."""
+        state = self._state
+        reported = state.replicas_on(self._open_evidence.stalled)
+        return any(map(state.view.trains, reported)) or hears_a_trainer(state, self._roster, now_s)
 
     def _overtook(self, events: list[Event]) -> int | None:
         """The latest verdict that came while a fatal record was on its way, and blamed no other."""
