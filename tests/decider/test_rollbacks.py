@@ -334,7 +334,7 @@ def test_a_restart_for_too_few_replicas_has_the_one_that_sits_out_save():
 @pytest.mark.parametrize("is_evicted", [False, True])
 def test_a_restart_for_too_few_replicas_loads_what_the_survivor_held(is_evicted):
     site = two_of_three_must_train()
-    site.steps[2] = 30
+    site.steps = dict.fromkeys(range(3) if is_evicted else [2], 30)
     site.operator("evict", "h0", "h2") if is_evicted else site.break_gpu("h0", "h2")
     (plan,) = site.state.plans
     assert (plan.escalation, plan.restore and plan.restore.step) == ("below_min_replicas", 30)

@@ -168,7 +168,7 @@ def test_an_operators_plan_waits_to_hear_what_was_saved(request_, silent):
     hosts = list(site._hosts)
     site._hosts = [] if silent == "all" else hosts[1:]
     site.wait(10 if silent == "all" else 0.1)
-    site.saved = Checkpoint(0, 5)
+    site.saved = Checkpoint(0, 50)  # and no replica holds a later step
     site.ask(request_)
     if silent == "all":
         site._hosts, site.found["h0"] = hosts, site.saved

@@ -199,3 +199,80 @@ def test_a_rollback_goes_back_and_no_later_restart_undoes_it(fails):
 def test_a_rollback_to_a_step_with_no_checkpoint_restarts_nothing():
     outcome, _ = played(rollback(CHECKPOINT_STEPS + 1), duration_s=2 * CHECKPOINT_STEPS)
     assert not outcome.plans
+
+
+NEEDS_ALL = {"pp": 1, "dp": 2, "min_replicas": 2}
+
+
+def test_a_turn_waits_for_the_last_replacement_if_every_replica_is_needed():
+    work = fault("maintenance", "h0", "h1", "spare0")
+    outcome, _ = played(work, job=NEEDS_ALL, timing={"resync_s": 2.0}, duration_s=22)
+    assert [plan.scope for plan in outcome.plans] == ["partial"] * 3
+    assert set(outcome.step_batches) == {2}
+
+
+@pytest.mark.parametrize("dp", [1, 2])
+def test_an_eviction_of_every_replica_has_one_of_them_save_first(dp):
+    work = fault("maintenance", *ALL[:dp], at_s=3.2)
+    _, ran = played(work, job={"pp": 1, "dp": dp, "standby": 0})
+    ((_, plan),) = ran.plans
+    assert plan.restore.step >= max(step.step for step in ran.steps if step.at_s < 3.2)
+
+
+def test_a_replica_that_waits_for_its_turn_saves_for_a_faults_restart():
+    work = fault("maintenance", "h0", "h1", id="work")
+    death = fault("rank_crash", "spare0", on="plan", of="work", delay_s=0.8)
+    _, ran = played(work, death, job=NEEDS_ALL, timing={"resync_s": 3.0}, duration_s=16)
+    made, plan = ran.plans[1]
+    assert plan.restore.step == max(step.step for step in ran.steps if step.at_s < made.at_s)
+
+
+LONG_STEPS = {"step_s": 10.0, "collective_timeout_s": 600.0, "resync_s": 15.0}
+
+
+def test_a_shrink_withdraws_its_replicas_once_however_long_a_step_takes():
+    outcome, ran = played(resize(2), job={"standby": 0}, timing=LONG_STEPS, duration_s=40)
+    assert outcome.final.replicas == 2 and len(recorded(ran, records.Withdraw)) == 1
+
+
+def test_a_shrink_starves_no_replacement():
+    death = fault("gpu_fatal", "h1")
+    job = {"standby": 0, "pp": 1}
+    outcome, _ = played(death, resize(3, at_s=12.0), job=job, timing=LONG_STEPS, duration_s=80)
+    assert outcome.final.replicas == 3 and outcome.step_members[-1] == 3
+
+
+def test_a_shrink_that_would_keep_too_few_replicas_with_ranks_is_refused():
+    job = {"standby": 0, "pp": 1, "spares": 0, "min_replicas": 2}
+    _, ran = played(fault("gpu_fatal", "h0"), resize(2, at_s=4.0), job=job)
+    assert not ran.state.is_resizing
+
+
+def test_a_shrink_that_a_fault_leaves_with_too_few_replicas_is_called_off():
+    job = {"standby": 0, "pp": 1, "spares": 0, "min_replicas": 2}
+    death = fault("gpu_fatal", "h0", at_s=1.1)
+    _, ran = played(resize(2), death, job=job, timing=LONG_STEPS, duration_s=50)
+    assert [each.size for each in recorded(ran, records.Resize)] == [2, 4]
+
+
+def test_a_shrink_frees_its_hosts_for_an_eviction_that_follows_it():
+    job = {"standby": 0, "pp": 1, "spares": 0, "min_replicas": 2}
+    outcome, _ = played(resize(2), fault("maintenance", "h0", at_s=1.05), job=job)
+    assert outcome.final.replicas == 2 and "h0" not in outcome.final.hosts
+
+
+SHARED = {"pp": 1, "dp": 3, "ranks_per_host": 2}
+
+
+def test_the_job_grows_onto_no_host_that_waits_for_its_turn():
+    work = fault("maintenance", "h0", "spare0", id="work")
+    grow = resize(4, on="plan", of="work", delay_s=0.2)
+    job, timing = SHARED | {"standby": 2}, {"resync_s": 3.0}
+    outcome, _ = played(work, grow, job=job, timing=timing, duration_s=25)
+    assert not outcome.verdicts and outcome.final.replicas == 4
+
+
+def test_a_host_that_a_shrink_left_half_used_is_swapped_like_any():
+    job = SHARED | {"dp": 4, "standby": 0}
+    outcome, _ = played(resize(3), fault("rank_crash", "h1", at_s=4.0), job=job)
+    assert "h1" not in outcome.final.hosts and outcome.final.replicas == 3
