@@ -2,7 +2,7 @@
 
 ## The problem
 
-Testers found that planned work lost steps and blamed sound hosts with no fault, and that one coordinator of three could restart a job that was training. Nine parts draft plans. Each had to remember to ask for a save, to withdraw a live replica, and to doubt its own hearing, and each forgot one. Evictions and resizes ran side by side, and the code for evictions read "not yet" as "all at once".
+Testers found that planned work lost steps and blamed sound hosts with no fault, and that one coordinator of three could restart a job that was training. Many parts draft plans. Each had to remember to ask for a save, to withdraw a live replica, and to doubt its own hearing, and each forgot one. Evictions and resizes ran side by side, and the code for evictions read "not yet" as "all at once".
 
 ## The check
 
@@ -30,6 +30,6 @@ It stores nothing new in the ledger. Stages follow from the view: `leaving`, and
 
 ## The search
 
-`tests/virtual/test_any_order_of_work.py` runs every order of evict, release, resize, rollback and one fault, with steps of 0.1 and 10 s, over four shapes of job. About 100 of those 216 runs fail on 0.4.0. A run with 120 s steps costs fourteen times one with 10 s steps, so those cover only each pair of neighbours.
+`tests/virtual/test_any_order_of_work.py` runs every order of evict, release, resize, rollback and one fault, with steps of 0.1 and 10 s, over four shapes of job. 88 of those 216 runs fail on 0.4.0. A run with 120 s steps costs fourteen times one with 10 s steps, so those cover only each pair of neighbours.
 
 Its first form required that no step at all be trained twice, and failed in 11 runs: the job trains on while a replica saves. It now counts the steps from before the save was asked for.
