@@ -37,7 +37,7 @@ def late(*faults, **tables):
 
 
 def test_a_mismatch_that_is_never_named_is_late(monkeypatch):
-    monkeypatch.setattr(deadline, "_answers", lambda *_: False)
+    monkeypatch.setattr(deadline, "_answers", lambda *_: set())
     monkeypatch.setattr(deadline, "DEADLINE_S", 2.0)
     mismatch, watching = fault("collective_mismatch", "h3"), {"observe_only": True}
     assert late(mismatch, policy=watching)
@@ -46,7 +46,7 @@ def test_a_mismatch_that_is_never_named_is_late(monkeypatch):
 
 
 def test_a_mismatch_is_timed_though_other_ranks_end_that_step(monkeypatch):
-    monkeypatch.setattr(deadline, "_answers", lambda *_: False)
+    monkeypatch.setattr(deadline, "_answers", lambda *_: set())
     monkeypatch.setattr(deadline, "DEADLINE_S", 0.1)
     assert trial("attribution", 53).late
 
@@ -64,6 +64,6 @@ def test_a_fault_needs_no_verdict_while_its_host_is_named_for_another(
 
 @pytest.mark.parametrize("mode", ["raise", "storage_stall"])
 def test_a_job_wide_cause_that_gets_no_verdict_is_late(monkeypatch, mode):
-    monkeypatch.setattr(deadline, "_answers", lambda *_: False)
+    monkeypatch.setattr(deadline, "_answers", lambda *_: set())
     monkeypatch.setattr(deadline, "DEADLINE_S", 2.0)
     assert late(fault("common_cause", "all", mode=mode), duration_s=5)

@@ -12,9 +12,9 @@ from firstfault.attribution.verdict import to_json
 from firstfault.job.hostlist import natural
 from firstfault.sim import history as seen
 from firstfault.sim.checker import state, stops, verdicts, violations
-from firstfault.sim.checker.deadline import late_verdicts
 from firstfault.sim.checker.numbers import wrong_steps
 from firstfault.sim.checker.run import Judgement, Run, Step, count
+from firstfault.sim.checker.unchecked import unchecked
 from firstfault.sim.goodput import Goodput
 from firstfault.sim.lost_time import Lag
 from firstfault.sim.scenario import Scenario
@@ -114,6 +114,7 @@ class Outcome(Struct, kw_only=True):
     events: Events
     final: Final
     violations: list[str]
+    unchecked: list[str] = []  # the checks that were off, each with its reason
 
     def headline(self) -> str:
         """Whether the run passed, with its worst times."""
@@ -135,7 +136,6 @@ def conclude(scenario: Scenario, history: seen.History) -> Outcome:
     ends = history.of(seen.Finished)
     fired = sorted(run.faults.values(), key=lambda hit: hit.at_s)
     mode = ends[0].mode if ends else "processes"
-    late = late_verdicts(run) if mode == "processes" else ()
     return Outcome(
         name=scenario.name,
         seed=scenario.seed,
@@ -157,7 +157,8 @@ def conclude(scenario: Scenario, history: seen.History) -> Outcome:
             bool(run.steps) and not any(state.states_match_recomputation(run)),
             sorted((host for host, why in run.state.aside.items() if not why.returns), key=natural),
         ),
-        violations=[*violations(run), *(f"deadline: {text}" for text in late)],
+        violations=violations(run),
+        unchecked=list(unchecked(run)),
     )
 
 

@@ -16,6 +16,8 @@ def heading(text: str) -> None:
 
 def conclude(result: Outcome) -> None:
     """Says whether the run passed, and exits with 1 if not."""
+    for gap in result.unchecked:
+        click.echo(f"not checked: {render.inert(gap)}")
     for violation in result.violations:
         click.echo(f"violation: {render.inert(violation)}")
     click.echo(result.headline())

@@ -1,4 +1,4 @@
-"""A fault that stops a rank has its host named within a minute.
+"""A fault that stops a rank has each of its hosts, or their switch, named within a minute.
 
 The clock stops only while no verdict could be had: while no majority of coordinators is up and in
 touch, for as long as the root's own evidence is held back, and during a pause that all replicas
@@ -11,8 +11,9 @@ A verdict that names nobody answers only a fault that is no host's: the job's, o
 
 import math
 from bisect import bisect_right
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
+from dataclasses import replace
 from itertools import accumulate, pairwise
 
 from firstfault.sim import faults
@@ -33,6 +34,7 @@ DATED_S = 0.05  # how late the history can date a step
 REORDERED_LAG = 1.5  # times `lag_s`, at most
 
 _STOPS_A_RANK = KILLS | BLOCKS | faults.CommonCause
+_HAS_ONE_ANSWER = faults.CommonCause | faults.StorageWait | faults.PathBlackhole
 _HANGS = faults.GpuHang | faults.StorageWait
 _UNFELT_WHILE_LOADING = _HANGS | faults.CollectiveMismatch | faults.GpuFatal | faults.PathBlackhole
 
@@ -44,20 +46,57 @@ def late_verdicts(run: Run) -> Iterator[str]:
 
 
 def delays_s(run: Run) -> Iterator[tuple[str, float]]:
-    for hit in causes(run, math.inf):
-        if not isinstance(hit.fault, _STOPS_A_RANK) or not _struck(run, hit, hit.at_s):
-            continue
-        answers = (
-            judged.at_s
-            for judged in run.judgements
-            if judged.at_s >= hit.at_s and _answers(run, judged, hit)
+    """For each fault, that of the host which waited longest."""
+    for hit in stops(run):
+        took_s = (
+            stopped_for_s(run, part, min(answered_s, hit.until_s))
+            for replica in by_replica(run, hit)
+            for answered_s, part in _by_answer(run, replica)
         )
-        until_s = min(next(answers, run.end_s), hit.until_s, _overtaken_s(run, hit))
-        began_s = _began_s(run, hit, until_s)
-        yield hit.fault.id, until_s - began_s - _blind_s(run, hit, began_s, until_s)
+        yield hit.fault.id, max(took_s)
 
 
-def _struck(run: Run, hit: Injected, at_s: float) -> set[int]:
+def stops(run: Run) -> Iterator[Injected]:
+    """The faults that the job cannot ride out, and that had a rank to stop."""
+    for hit in causes(run, math.inf):
+        if isinstance(hit.fault, _STOPS_A_RANK) and struck(run, hit, hit.at_s):
+            yield hit
+
+
+def by_replica(run: Run, hit: Injected) -> list[Injected]:
+    """The fault, as one on each replica that it struck."""
+    if isinstance(hit.fault, _HAS_ONE_ANSWER):
+        return [hit]
+    hosts = defaultdict(list)
+    for host in hit.targets:
+        hosts[frozenset(struck(run, replace(hit, targets=(host,)), hit.at_s))].append(host)
+    return [replace(hit, targets=tuple(each)) for replicas, each in hosts.items() if replicas]
+
+
+def stopped_for_s(run: Run, hit: Injected, until_s: float) -> float:
+    """On the clock that this module's opening describes."""
+    until_s = min(until_s, _overtaken_s(run, hit))
+    began_s = _began_s(run, hit, until_s)
+    return until_s - began_s - _blind_s(run, hit, began_s, until_s)
+
+
+def has_majority_at(run: Run, at_s: float) -> bool:
+    troubles = (hit for hit in run.faults.values() if hit.fault.hits == "coordinators")
+    return _has_majority(run, [hit for hit in troubles if hit.at_s <= at_s < hit.until_s])
+
+
+def _by_answer(run: Run, hit: Injected) -> Iterator[tuple[float, Injected]]:
+    """When each of its hosts was named, by itself or by a switch above it."""
+    for judged in run.judgements:
+        if judged.at_s >= hit.at_s and (named := _answers(run, judged, hit)):
+            yield judged.at_s, replace(hit, targets=tuple(h for h in hit.targets if h in named))
+            hit = replace(hit, targets=tuple(h for h in hit.targets if h not in named))
+            if not hit.targets:
+                return
+    yield run.end_s, hit
+
+
+def struck(run: Run, hit: Injected, at_s: float) -> set[int]:
     """The replicas that then had processes on its hosts."""
     view = next((made.before for made in run.decisions if made.at_s > at_s), run.view)
     places = run.places(view)
@@ -70,13 +109,13 @@ def _overtaken_s(run: Run, hit: Injected) -> float:
     """When another fault's plan left this one with no rank to stop."""
     for made, plan in run.plans:
         if isinstance(hit.fault, faults.RankCrash):  # it dies with its process
-            ended = not _struck(run, hit, hit.at_s).isdisjoint(plan.replicas)
+            ended = not struck(run, hit, hit.at_s).isdisjoint(plan.replicas)
             if ended and made.at_s > hit.at_s - ORDER_S:
                 return made.at_s
         elif isinstance(hit.fault, faults.CommonCause) and hit.fault.mode == "raise":
             if plan.scope == "full" and hit.at_s < made.at_s < _struck_s(run, hit, "raise"):
                 return made.at_s  # it does not outlive that
-        elif made.at_s > hit.at_s and not _struck(run, hit, made.at_s):
+        elif made.at_s > hit.at_s and not struck(run, hit, made.at_s):
             return made.at_s
     return math.inf
 
@@ -87,8 +126,8 @@ def _loading(run: Run, hit: Injected) -> list[tuple[float, float]]:
     if not isinstance(fault, _UNFELT_WHILE_LOADING):
         return []
     shown_s = hit.at_s + fault.report_delay_s if isinstance(fault, faults.GpuFatal) else math.inf
-    struck = _struck(run, hit, hit.at_s)
-    starts_s = (made.at_s for made, plan in run.plans if not struck.isdisjoint(plan.replicas))
+    replicas = struck(run, hit, hit.at_s)
+    starts_s = (made.at_s for made, plan in run.plans if not replicas.isdisjoint(plan.replicas))
     if isinstance(fault, faults.PathBlackhole):  # a later plan may be the wrong answer to it
         due_s = hit.at_s + RIDES_OUT * run.job.timing.stall_limit_s
         starts_s = (at_s for at_s in starts_s if at_s < due_s)
@@ -109,19 +148,27 @@ def _named_already(run: Run, hit: Injected) -> list[tuple[float, float]]:
     ]
 
 
-def _answers(run: Run, judged: Judgement, hit: Injected) -> bool:
-    """One on a wait for storage must be about the whole job, or a replica that it struck."""
+def _answers(run: Run, judged: Judgement, hit: Injected) -> set[str]:
+    """Those of the fault's hosts that this verdict accounts for."""
+    verdict, hosts = judged.verdict, set(hit.targets)
+    named = hosts.intersection(verdict.hosts)
+    named.update(*(hosts.intersection(run.scenario.racks[each]) for each in verdict.switches))
+    if not isinstance(hit.fault, _HAS_ONE_ANSWER):
+        return named
+    if isinstance(hit.fault, faults.CommonCause):  # and not the verdict on another fault's host
+        return hosts if not verdict.hosts or any(not f.hosts for f in verdict.findings) else set()
+    is_wait = isinstance(hit.fault, faults.StorageWait)
+    return hosts if named or (is_wait and _is_about_its_replica(run, judged, hit)) else set()
+
+
+def _is_about_its_replica(run: Run, judged: Judgement, hit: Injected) -> bool:
+    """A verdict that names nobody is about the whole job, or the replicas of its leads."""
     verdict = judged.verdict
-    if isinstance(hit.fault, faults.CommonCause) or not set(verdict.hosts).isdisjoint(hit.targets):
-        return True
-    if not isinstance(hit.fault, faults.StorageWait):
-        return False
     leads = tuple(host for finding in verdict.findings for host in finding.leads)
     about = served(run, judged.before, leads) | set(map(run.topology.replica, verdict.ranks))
-    struck = _struck(run, hit, judged.at_s)
     if not about or any(map(judged.before.trains, about)):  # those that train wait together
         about.update(judged.before.members(run.job))
-    return not verdict.hosts and not about.isdisjoint(struck)
+    return not verdict.hosts and not about.isdisjoint(struck(run, hit, judged.at_s))
 
 
 def _began_s(run: Run, hit: Injected, by_s: float) -> float:
@@ -192,7 +239,7 @@ def _blind_s(run: Run, root: Injected, from_s: float, to_s: float) -> float:
         end_s - at_s
         for at_s, end_s in pairwise(edges_s)
         if any(began_s <= at_s < until_s for began_s, until_s in hidden)
-        or not _has_majority(run, [hit for hit in troubles if hit.at_s <= at_s < hit.until_s])
+        or not has_majority_at(run, at_s)
     )
     lags_s = (
         REORDERED_LAG * hit.fault.lag_s

@@ -4,14 +4,16 @@ from collections.abc import Iterator
 
 from firstfault import records
 from firstfault.sim import faults
-from firstfault.sim.checker.run import Decision, Run
-from firstfault.sim.history import Disturbed, Extra, Starved
+from firstfault.sim.checker.run import Decision, Run, Step
+from firstfault.sim.checker.stops import starved_sit_outs
+from firstfault.sim.checker.verdicts import served
+from firstfault.sim.history import Extra
 
 
-def evicted(run: Run, by: Decision) -> tuple[str, ...]:
-    """The hosts that an operator has evicted before that record, and has not released."""
+def evicted(run: Run, before_slot: int) -> tuple[str, ...]:
+    """The hosts that an operator has evicted before that slot, and has not released."""
     hosts: set[str] = set()
-    for made in run.decisions[: by.slot]:
+    for made in run.decisions[:before_slot]:
         if isinstance(made.record, records.Evict):
             hosts.update(made.record.hosts)
         elif isinstance(made.record, records.Release) and made.record.incident is None:
@@ -35,16 +37,27 @@ def a_covered_move_loses_nothing(run: Run) -> Iterator[str]:
         is_too_large = len(plan.replicas) > run.job.standby and _is_one_host_s(run, made, plan)
         if plan.parked or is_too_large:
             until_s = min(until_s, made.at_s)
-    is_disturbed = bool(run.history.of(Disturbed))
-    is_starved = bool(run.history.of(Starved))
-    if not run.job.standby or is_disturbed or is_starved:
+    if not run.job.standby:
         return
     longer = {(extra.lineage, extra.step) for extra in run.history.of(Extra)}
-    for step in (step for step in run.steps if step.at_s < until_s):
+    for step in (step for step in _unspoilt_steps(run) if step.at_s < until_s):
         if run.global_batches and (step.lineage, step.step) in longer:
             yield f"step {step.step} gave a replica more to do, though a standby was there"
         elif not run.global_batches and len(step.batches) < run.job.seats:
             yield f"step {step.step} lacks a batch, though a standby was there"
+
+
+def _unspoilt_steps(run: Run) -> Iterator[Step]:
+    """All but those that lack a replica which its real machine had starved or disturbed."""
+    sat_out = [(made.before.number, replica) for made, replica in starved_sit_outs(run)]
+    away: set[int] = set()
+    for step in run.steps:
+        away.update(replica for view, replica in sat_out if view < step.view)
+        sat_out = [(view, replica) for view, replica in sat_out if view >= step.view]
+        away |= served(run, run.views.get(step.view, run.view), tuple(run.disturbed))
+        away.difference_update(step.members)
+        if not away:
+            yield step
 
 
 def no_fault_undoes_a_rollback(run: Run) -> Iterator[str]:
@@ -66,6 +79,8 @@ def _is_one_host_s(run: Run, made: Decision, plan: records.Plan) -> bool:
     named = made.record.hosts if isinstance(made.record, records.Evict) else ()
     places = made.before.places(run.job)
     shared = [
-        run.topology.replicas_at(places[h]) for h in (*evicted(run, made), *named) if h in places
+        run.topology.replicas_at(places[h])
+        for h in (*evicted(run, made.slot), *named)
+        if h in places
     ]
     return any(len(run.topology.closure(each)) > 1 for each in shared if each <= set(plan.replicas))

@@ -57,7 +57,7 @@ def only_dependents_are_touched(run: Run) -> Iterator[str]:
         if plan.size:
             roots |= resized(run, made, plan)
         if plan.trigger == "eviction":
-            roots |= served(run, made.before, evicted(run, made))
+            roots |= served(run, made.before, evicted(run, made.slot))
         roots.update(made.before.parked)
         if plan.trigger == "stalled_healing":
             roots.update(made.before.healing)

@@ -17,7 +17,7 @@ from firstfault.sim.checker.laggards import laggards
 from firstfault.sim.checker.run import Injected, Run
 from firstfault.sim.checker.stops import stops_its_hosts
 from firstfault.sim.checker.verdicts import blocked_starts
-from firstfault.sim.history import Chosen, Disturbed
+from firstfault.sim.history import Chosen
 from firstfault.sim.physical.diagnosis import BREAKS
 
 RETURN_S = 60.0  # for a host that is sound again to be tested, and be recorded in the pool
@@ -26,9 +26,8 @@ _NO_HOSTS = faults.SwitchDown | faults.PathBlackhole | faults.CommonCause
 
 
 def no_sound_host_stays_aside(run: Run) -> Iterator[str]:
-    disturbed = {host for outside in run.history.of(Disturbed) for host in outside.hosts}
     for host, why in run.state.aside.items():
-        if why.standing == "evicted" or host in disturbed:
+        if why.standing == "evicted" or host in run.disturbed:
             continue
         sound = _why_overdue(run, host) if is_fenced(why) else _why_innocent(run, host)
         if sound:

@@ -195,6 +195,11 @@ class Run:
             by_host[noticed.host].append(noticed)
         return by_host
 
+    @cached_property
+    def disturbed(self) -> set[str]:
+        """Hosts whose real machine failed, outside the scenario."""
+        return {host for outside in self.history.of(seen.Disturbed) for host in outside.hosts}
+
     def starved(self, by_s: float) -> dict[int, tuple[float, float]]:
         """For each replica, the start and end of the starvation that had begun and ends last."""
         return {

@@ -27,7 +27,7 @@ from firstfault.sim.checker.verdicts import (
     longest_pass_s,
     served,
 )
-from firstfault.sim.history import Disturbed, Exited
+from firstfault.sim.history import Exited
 
 # A replica has shown that a fault is behind it once it has committed this many steps. The first
 # may be one that was already decided when the fault began.
@@ -51,6 +51,16 @@ def needless_sit_outs(run: Run) -> list[tuple[Decision, int]]:
         if isinstance(made.record, records.SitOut)
         for replica in sorted(set(made.record.replicas) - _stopped(run, made, made.record.replicas))
     ]
+
+
+def starved_sit_outs(run: Run) -> Iterator[tuple[Decision, int]]:
+    """Of replicas that had been short of CPU, and had not recovered from that."""
+    for made in run.decisions:
+        if isinstance(made.record, records.SitOut):
+            starved = run.starved(made.at_s)
+            for replica in filter(starved.__contains__, made.record.replicas):
+                if not _recovered(run, replica, _Stop({replica}, *starved[replica]), made.at_s):
+                    yield made, replica
 
 
 def only_the_stopped_are_dropped(run: Run) -> Iterator[str]:
@@ -212,8 +222,7 @@ def _stops(run: Run, made: Decision) -> Iterator[_Stop]:
         replica = run.topology.replica(exited.ranks[0])
         if exited.host in wrong and exited.generation == made.before.generation(replica):
             yield _Stop({replica}, exited.at_s - run.zero_s, math.inf)
-    for outside in run.history.of(Disturbed):
-        yield _Stop(served(run, made.before, outside.hosts), -math.inf, math.inf)
+    yield _Stop(served(run, made.before, tuple(run.disturbed)), -math.inf, math.inf)
     # A replica that has recovered from the one that ends last has recovered from the others.
     for replica, (at_s, until_s) in run.starved(made.at_s).items():
         yield _Stop({replica}, at_s, until_s)

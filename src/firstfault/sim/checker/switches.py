@@ -4,13 +4,12 @@ from collections.abc import Iterator
 
 from firstfault.sim import faults
 from firstfault.sim.checker.run import Judgement, Run
-from firstfault.sim.history import Disturbed
 
 _LEAVES = faults.SwitchDown | faults.NicDown | faults.HostCrash | faults.HostFreeze
 
 
 def switches_are_named(run: Run) -> Iterator[str]:
-    for judged in run.judgements if not run.history.of(Disturbed) else ():
+    for judged in run.judgements:
         yield from (f"verdict {judged.number} {why}" for why in _wrong(run, judged))
 
 
@@ -22,7 +21,7 @@ def _wrong(run: Run, judged: Judgement) -> Iterator[str]:
     holders = {h for h, place in places.items() if run.topology.replicas_at(place) - idle}
     left = {host for hit in hits if isinstance(hit.fault, _LEAVES) for host in hit.targets}
     for switch in verdict.switches:
-        if reached := sorted(holders.intersection(racks[switch]) - left):
+        if reached := sorted(holders.intersection(racks[switch]) - left - run.disturbed):
             yield f"names {switch}, though {reached[0]} never left the network"
     if verdict.switches and not hosts <= {h for each in verdict.switches for h in racks[each]}:
         yield "lists a host that its switches did not cut off"

@@ -11,9 +11,9 @@ from firstfault.sim import faults
 from firstfault.sim.checker import violations
 from firstfault.sim.checker.deadline import delays_s, late_verdicts
 from firstfault.sim.checker.expectations import expectations_hold
+from firstfault.sim.checker.liveness import IDLE_STEPS
 from firstfault.sim.checker.origins import late_origins
 from firstfault.sim.checker.run import Run
-from firstfault.sim.checker.swaps import swaps_come_in_time
 from firstfault.sim.checker.verdicts import BLOCKS, KILLS, causes, convictions
 from firstfault.sim.fuzz import baselines, modes
 from firstfault.sim.fuzz.harm import harm_done
@@ -23,7 +23,6 @@ from firstfault.sim.virtual.run import play
 from firstfault.sim.virtual.world import VirtualWorld
 
 HINDSIGHT_S = 1.0  # the baselines also get the errors of this long after the verdict
-IDLE_STEPS = 6  # a job that has not stepped for this many steps' time is not training
 
 
 class TrialResult(Struct, frozen=True):
@@ -68,13 +67,11 @@ def score(mode: str, label: str, tables: Tables) -> TrialResult:
         found.append(f"liveness: {staying} still run ranks at the end")
     if mode in ("standby", "planned") and len(run.final_replicas) < run.state.sized.dp:
         found.append(f"liveness: only {len(run.final_replicas)} replicas and standbys at the end")
-    found += [f"swap: {text}" for text in swaps_come_in_time(run)]
     found += [f"origin: {text}" for text in late_origins(run)]
     real = causes(run, math.inf)
     began_s = real[0].at_s if real else 0.0
     verdict_s = next((each.at_s for each in run.judgements if each.at_s >= began_s), None)
     late = list(late_verdicts(run))
-    found += [f"deadline: {text}" for text in late]
     drawn = (hit for hit in real if isinstance(hit.fault, KILLS | BLOCKS))
     faulty = {host for hit in drawn for host in hit.targets}
     guesses: tuple[str, ...] = ()

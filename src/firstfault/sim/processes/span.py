@@ -8,7 +8,7 @@ histories are merged afterwards.
 import asyncio
 import math
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Sequence
 from functools import partial
 from pathlib import Path
 
@@ -50,20 +50,31 @@ def run_share(
         share.read_back()
 
 
-def merge(layout: Layout, folders: Sequence[Path], disturbed: Iterable[int]) -> seen.History:
+def merge(layout: Layout, folders: Sequence[Path], disturbed: Collection[int]) -> seen.History:
     """`disturbed` machines really failed, or were cut off, so their hosts may be blamed."""
     paths = sorted({path for folder in folders for path in folder.rglob(seen.FILE_NAME)})
     if not paths:
         raise ValueError(f"there is no {seen.FILE_NAME} under {', '.join(map(str, folders))}")
     history, found = seen.History(), set[seen.Receipt]()
+    shares: dict[int, Path] = {}
+    ended: set[int] = set()
     for path in paths:
-        for each in seen.History.load(path):
+        share = seen.History.load(path)
+        for machine in {placed.machine for placed in share.of(seen.Placed)}:
+            if shares.setdefault(machine, path) != path:
+                raise ValueError(f"{shares[machine]} and {path} both hold machine {machine}")
+            if share.of(seen.Finished):
+                ended.add(machine)
+        for each in share:
             if isinstance(each, seen.ReadBack):  # stores hold much the same, in gigabytes
                 each = replace(each, batches=tuple(set(each.batches) - found))
                 found.update(each.batches)
             history.add(each)
     for machine in disturbed:
         history.add(seen.Disturbed(history.zero_s, tuple(layout.hosts_of[machine])))
+    for machine in sorted(set(range(len(layout.machines))).difference(ended, disturbed)):
+        what = "stops before the run's end" if machine in shares else "is missing"
+        history.add(seen.Trouble(history.zero_s, f"the history of machine {machine} {what}"))
     return history
 
 
