@@ -57,7 +57,8 @@ class Controls:
         self._facts, self._graph = facts, graph
         self.wanted: set[str] = set()  # hosts of twins that have not reported
         self.timed: set[str] = set()  # hosts of twins whose pauses time a suspect
-        self._training = cache(self._find_training)
+        self.training = cache(self._find_training)
+        self._asked: set[int] = set()  # shards
         self._most_have_loaded = cache(self._find_most_have_loaded)
         self._member_may_move = cache(self._find_member_may_move)
         self._furthest = cache(self._find_furthest)
@@ -68,7 +69,7 @@ class Controls:
 
     def twins(self, rank: int) -> list[int]:
         """Those that train."""
-        return [twin for twin in self._training(self._facts.topology.shard(rank)) if twin != rank]
+        return [twin for twin in self.training(self._facts.topology.shard(rank)) if twin != rank]
 
     def twin_ahead(self, at: Position) -> Position | None:
         """A twin that got past this point, on its own host or on one where nothing has crashed."""
@@ -84,6 +85,12 @@ class Controls:
         """Asks where a few of these are, of those that may have moved."""
         moving = [rank for rank in ranks if not self._graph.is_known_still(rank)]
         self.wanted.update(self._facts.hosts(moving[:: max(1, len(moving) // TWINS_ASKED)]))
+
+    def ask_twins(self, rank: int) -> None:
+        """Unless another rank of its shard has asked for its own."""
+        if (shard := self._facts.topology.shard(rank)) not in self._asked:
+            self._asked.add(shard)
+            self.ask(self.twins(rank))
 
     def may_move(self, ranks: Iterable[int]) -> bool:
         """Whether one of these, which can be asked, has yet to stop, and so may get further."""
@@ -281,7 +288,7 @@ class Controls:
         return list(map(self._facts.view.trains, range(self._facts.job.dp)))
 
     def _find_furthest(self, shard: int) -> Position | None:
-        alive = (p for p in self._seen(self._training(shard)) if self._has_survived(p))
+        alive = (p for p in self._seen(self.training(shard)) if self._has_survived(p))
         return max(alive, key=progress, default=None)
 
     def _has_survived(self, twin: Position) -> bool:

@@ -27,6 +27,7 @@ class FromHosts(Struct, frozen=True, array_like=True, gc=False, tag=True):
     read_to_s: float  # on the machine's clock: all that arrived before this is now passed on; or 0
     repeats: Repeats
     arrivals: list[Arrival] = []  # of so many reports, with which `messages` ends
+    faults_to_s: float = 0.0  # as `read_to_s`, for the faults' own records alone
 
     def each(self) -> Iterator[tuple[str, Heartbeat | Batch, Arrival]]:
         arrivals = chain(repeat(UNKNOWN, len(self.messages) - len(self.arrivals)), self.arrivals)

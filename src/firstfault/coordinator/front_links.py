@@ -53,6 +53,7 @@ class FrontLinks:
         ]
         self._statuses = [FrontStatus(0, 0)] * count
         self._read_to_s = [0.0] * count
+        self._faults_to_s = [0.0] * count
         self._waiting_runs = [0] * count
         self._agenda = Agenda(after_slice=on_taken)
         self._tells: list[Tell] = []
@@ -71,6 +72,11 @@ class FrontLinks:
     def read_to_s(self) -> float:
         """All that arrived before this has been taken, but for the usual gap between rounds."""
         return min(self._read_to_s) + IDLE_ROUND_S
+
+    @property
+    def faults_to_s(self) -> float:
+        """The same, for the faults' own records, which wait for no heartbeat."""
+        return min(self._faults_to_s) + IDLE_ROUND_S
 
     async def open(self, socks: list[socket.socket]) -> None:
         await asyncio.gather(*map(Pipe.open, self._pipes, socks))
@@ -106,6 +112,7 @@ class FrontLinks:
             elif isinstance(message, Batch):
                 self._take(index, host, message)
                 self._on_taken()
+        self._faults_to_s[index] = max(self._faults_to_s[index], news.faults_to_s)
 
     def _taking(
         self, index: int, repeats: Repeats, beats: list[tuple[str, FromHost]], read_to_s: float

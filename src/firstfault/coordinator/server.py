@@ -166,6 +166,7 @@ class Server:
 
     def _on_taken(self) -> None:
         self._core.decider.has_read_to(self._fronts.read_to_s)
+        self._core.decider.has_read_faults_to(self._fronts.faults_to_s, self._machine.now())
         self._settle()
 
     def _on_post(self, sender: str, message: Batch | Enquiry | Confirm | WantCopies) -> None:
