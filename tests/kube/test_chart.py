@@ -11,7 +11,7 @@ import pytest
 import yaml
 
 from firstfault.config.agent import AgentTable
-from firstfault.config.cluster import Config, RetentionTable
+from firstfault.config.cluster import LEAST_LEDGER_GIB, Config, RetentionTable
 from firstfault.config.hooks import HooksTable
 from firstfault.config.job import PolicyTable, RealTimingTable
 from firstfault.config.loading import validate
@@ -48,7 +48,7 @@ def test_a_coordinator_has_every_token_and_room_for_full_lanes_and_a_year_of_the
     assert all(f'"tokens/{role}.token"' in json.dumps(spec) for role in TOKEN_ROLES)
     size = spec["volumeClaimTemplates"][0]["spec"]["resources"]["requests"]["storage"]
     lanes_gib = (kept.urgent_gib + kept.bulk_gib) * (1 + HEADROOM)
-    assert int(size.removesuffix("Gi")) >= lanes_gib + kept.ledger_gib + 5
+    assert int(size.removesuffix("Gi")) >= lanes_gib + LEAST_LEDGER_GIB + 5
 
 
 def test_a_webhook_is_only_in_a_secret_and_any_command_stays_as_it_is():

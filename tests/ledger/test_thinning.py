@@ -7,6 +7,7 @@ import shutil
 from contextlib import closing, suppress
 from dataclasses import replace as varied
 from functools import cache
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -95,7 +96,7 @@ def thinner(data, limit_bytes=1, disk=None):
     """Its notice is over for every volume."""
     retention = RetentionTable(ledger_gib=limit_bytes / 2**30)
     (data / "ledger").mkdir(exist_ok=True)
-    notice = msgspec.msgpack.encode((0.0, 1 << 30, 1 << 30))
+    notice = msgspec.msgpack.encode((0.0, 1 << 30, 1 << 30, DAY_S))
     write_records(data / "ledger" / NOTICE_FILE, NOTICE_KIND, [notice])
     return Thinner(data, retention, Machine(disk or Disk()))
 
@@ -135,6 +136,29 @@ def test_a_bundle_goes_only_after_a_day_of_running_with_a_notice_whatever_the_cl
         started.thin(archived, hours * 3600.0)
         assert kept(tmp_path, end) == [False] * gone + [True] * (3 - gone)
         assert ("raise `retention.ledger_gib`" in started.notice) == (limit_gib < 1)
+
+
+def test_a_raised_keep_hours_holds_for_volumes_that_were_already_due(tmp_path):
+    end = written(tmp_path, follow_ups(range(3)), volume_values=1)
+    used_gib = sum(Volumes(tmp_path).sizes().values()) / 2**30
+    turns = (1.5, 1, 0, 0), (1.5, 1, 2, 0), (1e-9, 100, 0, 0), (1e-9, 100, 100, 3)
+    for share, keep_hours, hours, gone in turns:
+        retention = RetentionTable(ledger_gib=share * used_gib, keep_hours=keep_hours)
+        Thinner(tmp_path, retention, Machine()).thin(3, hours * 3600.0)
+        assert kept(tmp_path, end).count(False) == gone
+
+
+@pytest.mark.parametrize(("free_gib", "gone"), [(500, 0), (50, 3)])
+def test_by_default_no_bundle_goes_while_the_disk_has_room(tmp_path, monkeypatch, free_gib, gone):
+    end = written(tmp_path, follow_ups(range(3)), volume_values=1)
+    monkeypatch.setattr(Volumes, "sizes", lambda _: dict.fromkeys(range(3), 10 << 30))
+    usage = SimpleNamespace(total=1000 << 30, free=free_gib << 30)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+    keeper = Thinner(tmp_path, RetentionTable(), Machine())
+    for _ in range(3):
+        keeper.thin(3, DAY_S)
+    assert min(gone, 2) <= kept(tmp_path, end).count(False) <= gone
+    assert bool(keeper.notice) == bool(gone)
 
 
 class PowerLoss(BaseException):

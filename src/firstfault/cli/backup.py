@@ -32,7 +32,8 @@ def backup(folder: Path, path: Path, name: str | None, wait_s: float) -> None:
     """Copy the ledger and the events to a new FOLDER, while the cluster runs.
 
     Run it on one coordinator's machine. The copy holds every record and acknowledged event from
-    before the command. If no majority confirms that, it is written anyway, with exit status 4.
+    before the command, and is read back to show that. If no majority confirms it, or events are
+    damaged, it is written anyway, with exit status 4.
     """
     with plain_errors(Rejected):
         config = load_config(path)
@@ -43,11 +44,16 @@ def backup(folder: Path, path: Path, name: str | None, wait_s: float) -> None:
         while (decided := _confirmed(client)) is None and time.monotonic() < deadline_s:
             progress.say(f"Waiting for {me.name} to catch up with a majority.")
             time.sleep(RETRY_S)
-        check = partial(_count_records, at_least=decided or 0)
-        records = write_backup(me.data, folder, check, progress.add)
-    click.echo(f"{folder} holds {records:,} records, with the stored events.")
+        check = partial(_read_back, at_least=decided or 0)
+        records, lacks_events = write_backup(me.data, folder, check, progress.add)
+    events = "only some of the stored events" if lacks_events else "the stored events"
+    click.echo(f"{folder} holds {records:,} records, with {events}.")
+    if lacks_events:
+        advice = "Restart it, which repairs them from its peers, or back up another coordinator"
+        click.echo(f"Warning: {me.name}'s events are damaged. {advice}.", err=True)
     if decided is None:
         click.echo("Warning: no majority confirmed this copy, so it may lack the latest.", err=True)
+    if lacks_events or decided is None:
         raise SystemExit(EXIT_ATTENTION)
 
 
@@ -75,8 +81,10 @@ def _confirmed(client: Client) -> int | None:
     return None if client.stale else records
 
 
-def _count_records(copy: Path, at_least: int) -> int:
+def _read_back(copy: Path, at_least: int) -> tuple[int, bool]:
+    """Returns the number of records, and whether any events are lost."""
     archive = Archive(copy)
-    if archive.warning or (records := archive.history.state.slot) < at_least:
+    if archive.warning or (records := archive.count_every_record()) < at_least:
         raise Rejected("this coordinator's ledger is damaged or not all on disk; back up another's")
-    return records
+    archive.reader.counts()  # which reads every segment
+    return records, archive.reader.shows_a_loss(None)

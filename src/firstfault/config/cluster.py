@@ -20,6 +20,7 @@ from firstfault.wire.peers import Address, is_ip_address, is_loopback, parse_add
 
 DEFAULT_FRONTS = DEFAULT_GATEWAYS = 4
 MAX_GATEWAYS = 64
+LEAST_LEDGER_GIB = 10.0  # that a ledger with no limit of its own may take, however full its disk
 MAX_GIB = 1 << 30
 
 Port = Annotated[int, Field(ge=1, le=65_535)]
@@ -84,7 +85,7 @@ class RetentionTable(Table):
     keep_hours: float = Field(default=24.0, gt=0)
     urgent_gib: float = Field(default=10.0, gt=0, le=MAX_GIB)
     bulk_gib: float = Field(default=100.0, gt=0, le=MAX_GIB)
-    ledger_gib: float = Field(default=10.0, gt=0, le=MAX_GIB)
+    ledger_gib: float | None = Field(default=None, gt=0, le=MAX_GIB)
 
 
 def dns_label(host: str) -> str:

@@ -57,6 +57,13 @@ class Archive(Reports):
         yield from self._volumes.values(first, chosen.first)
         yield from (chosen[slot] for slot in range(max(first, chosen.first), len(chosen)))
 
+    def count_every_record(self) -> int:
+        """It reads those behind the snapshot too, as a restore would."""
+        try:
+            return sum(1 for _ in self._values(0))
+        except (OSError, ValueError) as error:
+            raise Rejected(f"this ledger is damaged: {error}") from error
+
     def events(self, query: models.EventQuery) -> models.EventPage:
         page = super().events(query)
         if page.more or not self.reader.shows_a_loss(query.lane):

@@ -179,7 +179,7 @@ def bundle_in(value: bytes) -> bytes:
         raise NotFound("that ledger entry holds no verdict")
     if not record.bundle:
         raise NotFound(
-            "this verdict's bundle was deleted, to keep the ledger within `retention.ledger_gib`."
+            "this verdict's bundle was deleted, to keep the ledger within its limit."
             " An earlier backup or export has it"
         )
     return record.bundle
