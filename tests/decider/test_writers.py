@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from firstfault import records
 from firstfault.effects import Broadcast
 from firstfault.job.view import Checkpoint
+from firstfault.recovery import rollbacks
 from firstfault.wire.messages import Ask, Duty
 from tests.decider.site import Site
 
@@ -254,3 +255,46 @@ def test_each_replica_that_may_be_the_writer_hears_that_a_checkpoint_is_recorded
     assert told.message.view.recorded == saved
     assert set(told.to) >= {f"h{2 * replica}" for replica in range(standby + 1)}
     assert len(told.to) <= 4
+
+
+def rolled_back():
+    site = Telling.training()
+    site.tells = {"h0": {"kept": (30, 20, 10), "checkpoint": Checkpoint(0, 30)}}
+    site.wait(3)
+    site.ask(records.FullRestart("a spike", 20))
+    site.tells = {}
+    return site
+
+
+def test_agents_are_sent_to_the_folder_until_a_job_that_was_rolled_back_has_trained():
+    site = rolled_back()
+    site.wait(2)
+    assert site.looked
+    site.load(0, 1)
+    site.wait(3)
+    looked = dict(site.looked)
+    site.wait(3)
+    assert site.looked == looked
+
+
+@pytest.mark.parametrize("has_saved", [False, True])
+def test_the_next_job_is_told_of_a_rollback_until_a_later_checkpoint_shows_it(has_saved):
+    site = rolled_back()
+    if has_saved:
+        site.choose(records.Checkpointed(Checkpoint(1, 30)))
+    for _ in range(2):
+        site.stop()
+        site.choose(records.Begin(site.job, site.state.checkpoint))
+        assert site.state.view.rollback == (not has_saved)
+
+
+@pytest.mark.parametrize("what", ["the same", "another", "it has trained"])
+def test_a_fresh_start_that_never_trained_is_owed_to_the_same_job(what):
+    site = Site.training()
+    site.stop()
+    site.choose(records.Begin(site.job, fresh=True))
+    if what == "it has trained":
+        site.load(0, 1, 2)
+    site.stop()
+    job = replace(site.job, name="another") if what == "another" else site.job
+    assert rollbacks.is_still_fresh(site.state, job, "") == (what == "the same")

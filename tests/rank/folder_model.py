@@ -9,7 +9,8 @@ may record its latest complete checkpoint at any time, or restart its job from t
 one that it holds. The ranks of a restarted lineage never hear of it, and train on.
 
 A `World` may add twins that save slices, a former writer, a writer that hears no coordinator and
-so thins, or rollbacks.
+so thins, or rollbacks. Its jobs may also run in turn, each killed at any moment. Then an operator
+may delete the earlier jobs' steps, as the manual allows, and the disk may fill and get room again.
 
 What must hold:
 
@@ -19,8 +20,10 @@ What must hold:
 4. A rerun starts no earlier than what the first job's ledger held, and so would any further one.
 5. Nothing fails a job, except that a later job which has trained fails an earlier one.
 6. No index lacks its slices.
+7. Once a rank has loaded what a rollback named, no run begins in the history that it left behind.
 """
 
+import errno
 import io
 import random
 from contextlib import contextmanager, suppress
@@ -52,6 +55,9 @@ class World(NamedTuple):
     former: bool = False  # a lineage's first save of shard 0 is a former writer's, however late
     is_deaf: bool = False  # writers are heard, and hear of no record
     rolls_back: bool = False  # each restart is a rollback, to a step that its writer has listed
+    in_turn: bool = False  # a job's start ends the one before
+    deletes: bool = False  # once a job has loaded, the earlier jobs' steps may go
+    fills: bool = False  # the disk may fill once, so that it takes names but no data or folders
 
     @property
     def saves_may_fail(self):
@@ -67,6 +73,7 @@ class Rank(NamedTuple):
     seen: tuple = ()  # what the disk has answered in that act so far
     recorded: Checkpoint | None = None  # in its view, when that act began
     loaded: tuple | None = None  # the job, epoch and step that wrote what it has read
+    has_read: bool = False  # so it has logged what it resumes from, even if it is then refused
     ended: bool = False
     told: tuple = ()  # the fields of its `Ledger` that this act has set
 
@@ -84,12 +91,14 @@ class Ledger(NamedTuple):
     rolled_back_from: Checkpoint | None = None
     may_thin: tuple = (False, False)  # as its writer said at its last two saves
     marked: Checkpoint | None = None  # by the latest look
+    left_behind: frozenset = frozenset()  # the data of what its job saved past a marked rollback
 
 
 class State(NamedTuple):
     files: frozenset = frozenset()
     ranks: tuple[Rank, ...] = ()
     ledgers: tuple[Ledger, ...] = ()
+    room: str = "some"  # then "none", and then "again"
 
 
 class Stopped(BaseException):
@@ -101,6 +110,7 @@ class MemoryDisk(Disk):
 
     def __init__(self, files, seen=(), every_read=False, is_alone=False, has_drafts=False):
         super().__init__(Path("/folder"))
+        self.has_room = None  # in a world whose disk never fills
         # As on a real disk, a folder goes at once, and a shard that was begun in it gets no name.
         self._has_drafts = has_drafts
         self._is_alone = is_alone  # in its lineage, whose choice no other rank then reads
@@ -141,6 +151,16 @@ class MemoryDisk(Disk):
     def sync(self, path):
         pass
 
+    def is_full(self):
+        return self.has_room is not None and self._do(False, lambda: not self.has_room)
+
+    def _need_room(self, folder=None):
+        """For data, or else for that folder if it is new."""
+        if self.has_room is None:
+            return
+        if self._do(False, lambda: not (self.has_room or (folder and self._under(folder)))):
+            raise OSError(errno.ENOSPC, "No space left on device")
+
     def add(self, folder, write):
         name = write(data := io.BytesIO())
         self._do(True, self._set, f"{folder}/{name}", data.getvalue())
@@ -158,6 +178,7 @@ class MemoryDisk(Disk):
             raise FileNotFoundError(draft)
 
     def create(self, path, write):
+        self._need_room()
         if self._has_drafts and "/shard-" in path:
             return self._create_by_a_draft(path, write)
         write(data := io.BytesIO())
@@ -166,6 +187,7 @@ class MemoryDisk(Disk):
         return None
 
     def link(self, existing, path, syncs=True):
+        self._need_room(path.rpartition("/")[0])
         changes = existing in self.files and path not in self.files
         if not self._do(changes, lambda: self._set(path, self.files.get(existing))):
             raise FileNotFoundError(existing)
@@ -224,9 +246,8 @@ class Model:
             if self.world.slices and folder.open_slice(view, origin, SLICE).read() != data[0]:
                 raise Broken("a slice is of another checkpoint than its index")
         if self.world.misfit and (rank.job, rank.shard) == (1, self.world.shards - 1):
-            folder.give_up(view)
-            return rank._replace(ended=True)
-        return rank._replace(loaded=tuple(data[0]) if data else None)
+            return rank._replace(ended=True, has_read=True)
+        return rank._replace(loaded=tuple(data[0]) if data else None, has_read=True)
 
     def save(self, folder, view, rank):
         step = rank.start + (1 if rank.role else (rank.act + 1) // 2)
@@ -241,11 +262,12 @@ class Model:
         if rank.shard == 0 and not rank.role:
             folder.clear_failed(view, step)
         told = {"may_thin": folder.may_thin(view)} if self.world.is_deaf else {}
-        with suppress(*[FileNotFoundError] * self.world.saves_may_fail):
+        failures = [FileNotFoundError] * self.world.saves_may_fail + [OSError] * self.world.fills
+        with suppress(*failures):
             if not self.world.slices or folder.slices(view, step):
                 folder.save(view, 0, rank.epoch, step, write)
                 told["is_saved"] = True
-        if self.world.saves_may_fail:
+        if self.world.saves_may_fail or self.world.fills:
             told["complete"] = folder.latest_complete(view)
         if self.world.rolls_back:
             told["kept"] = folder.kept(view, self.world.keep)
@@ -266,8 +288,12 @@ class Model:
         if len(state.ledgers) < len(self.world.saves):
             held = state.ledgers[0].recorded if state.ledgers else None
             ledger = Ledger(at_least=held.step if held else 0)
-            yield "a job starts", self._start(state, len(state.ledgers), ledger)
+            before = state._replace(ranks=()) if self.world.in_turn else state
+            yield "a job starts", self._start(before, len(state.ledgers), ledger)
+        yield from self._operators_moves(state)
         for job, ledger in enumerate(state.ledgers):
+            if self.world.in_turn and job < len(state.ledgers) - 1:
+                continue
             if ledger.complete and ledger.complete != ledger.recorded:
                 recorded = ledger._replace(recorded=ledger.complete)
                 yield f"ledger {job} records {ledger.complete}", _with_ledger(state, job, recorded)
@@ -283,6 +309,20 @@ class Model:
         for index, rank in enumerate(state.ranks):
             if self._may_move(state, rank):
                 yield f"rank {rank[:4]} moves in act {rank.act}", self._move(state, index)
+
+    def _operators_moves(self, state):
+        if self.world.fills and state.room != "again":
+            room = "none" if state.room == "some" else "again"
+            yield f"the disk has room: {room}", state._replace(room=room)
+        job = len(state.ledgers) - 1
+        if self.world.deletes and any(rank.job == job and rank.has_read for rank in state.ranks):
+            found = self._look(state).by_number.values()
+            steps = tuple(f"{each.folder}/step-" for each in found if each.intent.ledger <= job)
+            left = frozenset(each for each in state.files if not each[0].startswith(steps))
+            if left != state.files:
+                self.reached.add("a deletion")
+                self._check_disk(after := state._replace(files=left))
+                yield "an operator deletes the earlier steps", after
 
     def _start(self, state, job, ledger):
         ranks = [Rank(job, len(ledger.plans) - 1, shard) for shard in range(self.world.shards)]
@@ -329,6 +369,7 @@ class Model:
         disk = MemoryDisk(
             state.files, rank.seen, world.every_read, world.shards == 1, world.saves_may_fail
         )
+        disk.has_room = state.room != "none" if world.fills else None
         try:
             rank = getattr(self, act)(self._folder_of(rank, disk), view, rank)
             rank, told = rank._replace(told=()), dict(rank.told)
@@ -360,11 +401,17 @@ class Model:
         ledger, peers = state.ledgers[rank.job], _peers(state, rank)
         if act == "load":
             self._check_loaded(ledger, rank, peers, is_live)
+            if any(bytes(rank.loaded or ()) in each.left_behind for each in state.ledgers):
+                raise Broken(f"job {rank.job} loaded {rank.loaded}, which a rollback left behind")
+            if self.world.rolls_back and rank.epoch:
+                self.reached.add("a rollback")
+                later = (bytes([rank.job, 0, step]) for step in range(rank.start + 1, 10))
+                ledger = ledger._replace(left_behind=frozenset(later))
         elif act == "save":
             self.reached.add("a zombie saves" if not is_live else "a save")
             if not told.get("is_saved") and (rank.role or self.world.slices):
                 self.reached.add("a failed save")
-            if is_live and self.world.saves_may_fail:
+            if is_live and (self.world.saves_may_fail or self.world.fills):
                 found = filter(None, (ledger.complete, told.get("complete")))
                 ledger = ledger._replace(complete=max(found, default=None))
             elif is_live and all(peer.act // 2 >= rank.act // 2 for peer in peers):
@@ -400,6 +447,9 @@ class Model:
             for other in state.ranks
         )
         is_refused = self.world.misfit and rank.job == 1
+        if self.world.fills and "has no room" in str(error):
+            self.reached.add("no room")
+            is_refused = state.room != "some" and rank.job > 0
         if is_live and not (has_trained or is_refused):
             raise Broken(f"job {rank.job} failed: {error}")
 
@@ -421,6 +471,8 @@ class Model:
             if files.get(f"{path.replace('/shard-', '/slices-')}/{SLICE}") != files[path]:
                 raise Broken(f"{path} is an index that lacks its slice")
         for job, ledger in enumerate(state.ledgers):
+            if self.world.in_turn and job < len(state.ledgers) - 1:
+                continue  # the next check has what a further run needs of it
             if held := ledger.plans[-1] if self.world.is_deaf else ledger.recorded:
                 data = bytes([job, held.lineage, held.step])
                 if len({shard for each, shard in shards if each == data}) < self.world.shards:

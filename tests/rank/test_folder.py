@@ -6,7 +6,7 @@ import shutil
 import time
 import tracemalloc
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from itertools import count
 from pathlib import Path
 
@@ -244,6 +244,25 @@ def test_a_damaged_shard_is_refused_and_the_advice_works(tmp_path):
     assert Lineage(tmp_path, 3).read(1) == b"1 10"
 
 
+def test_that_advice_also_works_for_the_only_checkpoint_and_no_link_is_removed(tmp_path):
+    Lineage(tmp_path, 1).save(20)
+    (shard := tmp_path / "lineage-0/step-20/shard-1").write_bytes(b"damaged")
+    with pytest.raises(Unusable, match="lineage-0/step-20 is missing or damaged"):
+        Lineage(tmp_path, 2).read(1)
+    shutil.rmtree(shard.parent)
+    assert Lineage(tmp_path, 3).origin is None
+    assert Disk(tmp_path).get("lineage-1/parent/shard-0") == b"1 20"
+
+
+def test_a_late_file_in_a_deleted_steps_folder_does_not_hide_the_last_links(tmp_path):
+    first = Lineage(tmp_path, 1).save(10, 20)
+    Lineage(tmp_path, 2)
+    for step in (10, 20):
+        shutil.rmtree(tmp_path / f"lineage-0/step-{step}")
+    first.ranks[0].save_late(first.view, 7, 21, b"a zombie's")
+    assert Lineage(tmp_path, 3).read(1) == b"1 20"
+
+
 def test_a_new_job_may_have_a_new_folder_but_its_last_may_not_have_emptied(tmp_path):
     job = restart(3, first_epoch=3, restore=Checkpoint(0, 60))
     job["last_folder"] = Folder(Disk(tmp_path / "last"), TWO_STAGES, 0).path_hash
@@ -337,18 +356,38 @@ def test_a_host_that_does_not_see_the_jobs_files_neither_joins_nor_saves(tmp_pat
     assert [path.name for path in tmp_path.iterdir()] == ["unmounted"]
 
 
-def test_a_full_folder_is_resumed_from_and_saved_to_once_it_has_room(tmp_path, monkeypatch):
-    def no_room(*_):
+@contextmanager
+def no_room(for_what="tempfile._mkstemp_inner"):
+    """By default for a new file, which leaves room for another name of an old one."""
+
+    def fail(*_, **__):
         raise OSError(errno.ENOSPC, "No space left on device")
 
+    with pytest.MonkeyPatch.context() as full:
+        full.setattr(for_what, fail)
+        full.setattr("tempfile.TemporaryFile", fail)
+        yield
+
+
+@pytest.mark.parametrize("has_saved", [False, True])
+def test_a_job_restarts_in_a_full_folder_and_saves_to_it_once_it_has_room(tmp_path, has_saved):
     Lineage(tmp_path, 1).save(10)
-    with monkeypatch.context() as full:
-        full.setattr("os.fsync", no_room)
-        rerun = Lineage(tmp_path, 2)
-        rerun.ranks[1].check_shared(rerun.view, generation=0)
-        assert rerun.read() == b"1 10"
-    rerun.save(20)
+    Lineage(tmp_path, 2).save(*[15] * has_saved)
+    with no_room():
+        again = Lineage(tmp_path, 2, **restart(1, restore=Checkpoint(0, 15) if has_saved else None))
+        again.ranks[1].check_shared(again.view, generation=0)
+        assert again.read() == (b"2 15" if has_saved else b"1 10")
+        assert again.ranks[0].kept(again.view, 5) == (15, 10)[1 - has_saved :]
+    again.save(20)
     assert Lineage(tmp_path, 3).read() == b"2 20"
+
+
+@pytest.mark.parametrize("fresh", [False, True])
+def test_a_run_with_no_room_to_record_its_start_is_refused_and_changes_nothing(tmp_path, fresh):
+    Lineage(tmp_path, 1).save(10)
+    with no_room(), pytest.raises(Unusable, match="has no room to record"):
+        Lineage(tmp_path, 2, fresh=fresh)
+    assert Lineage(tmp_path, 3).read() == b"1 10"
 
 
 def test_a_shard_is_never_whole_in_memory(tmp_path):
@@ -517,6 +556,75 @@ def test_a_rollback_finds_its_step_among_all_that_led_to_the_lineage(tmp_path):
         rolled_back(tmp_path, Checkpoint(1, 15), 4)
 
 
+def test_a_rollback_takes_no_folder_of_late_files_for_its_checkpoint(tmp_path):
+    Lineage(tmp_path, 1).save(20)
+    second = Lineage(tmp_path, 1, **restart(1, restore=Checkpoint(0, 20))).save(30)
+    second.ranks[0].save_late(second.view, 0, 20, b"a metric")
+    assert rolled_back(tmp_path, Checkpoint(1, 20), 2).read() == b"1 20"
+
+
+def test_all_that_is_kept_is_listed_though_an_earlier_run_or_history_wrote_it(tmp_path):
+    Lineage(tmp_path, 7).save(10, 20)
+    job = Lineage(tmp_path, 1).save(30, 40, 50)
+    assert job.ranks[0].kept(job.view, 2) == (50, 40, 20, 10)
+    job = rolled_back(tmp_path, Checkpoint(0, 40), 1).save(50, 60, 70)
+    assert job.ranks[0].kept(job.view, 2) == (70, 60, 40, 30, 20, 10)
+
+
+@pytest.mark.parametrize("who", ["a rank", "a rank with no room", "the ledger's next job"])
+def test_a_rollback_stands_though_its_job_never_trains_again(tmp_path, who):
+    Lineage(tmp_path, 1).save(10, 20, 30)
+    if who == "the ledger's next job":
+        view = restart(2, first_epoch=2, restore=Checkpoint(0, 20), rollback=1)
+        assert Lineage(tmp_path, 1, **view).read() == b"1 20"
+    else:
+        with no_room() if "room" in who else ExitStack():
+            rolled_back(tmp_path, Checkpoint(0, 20), 1)
+    rerun = Lineage(tmp_path, 2)
+    assert rerun.read() == b"1 20"
+    rerun.save(25)
+    late = restart(3, first_epoch=3, restore=Checkpoint(0, 20), rollback=1)
+    assert Lineage(tmp_path, 1, **late).read() == b"2 25"
+
+
+def test_a_rollback_that_cannot_be_marked_is_not_trained_from(tmp_path):
+    Lineage(tmp_path, 1).save(10, 20)
+    with no_room("os.link"), pytest.raises(Unusable, match="no room to record the rollback"):
+        rolled_back(tmp_path, Checkpoint(0, 10), 1)
+
+
+def test_no_run_guesses_where_to_begin_once_all_that_a_rollback_kept_is_gone(tmp_path):
+    Lineage(tmp_path, 1).save(10, 20, 30)
+    view = View(ledger=1, **restart(1, restore=Checkpoint(0, 20), rollback=1))
+    Folder(Disk(tmp_path), TWO_STAGES, 0).mark_rollback(view)
+    shutil.rmtree(tmp_path / "lineage-0/step-20")
+    assert Folder(Disk(tmp_path), TWO_STAGES, 0)._look().latest() == Checkpoint(0, 10)
+    shutil.rmtree(tmp_path / "lineage-0/step-10")
+    with pytest.raises(Unusable, match=r"delete the file lineage-\*/back-1-0-20 to resume"):
+        Lineage(tmp_path, 2)
+    (tmp_path / "lineage-0/back-1-0-20").unlink()
+    assert Lineage(tmp_path, 2).read() == b"1 30"
+
+
+def test_a_fresh_start_stands_though_its_job_never_trains(tmp_path):
+    Lineage(tmp_path, 1).save(60)
+    Lineage(tmp_path, 2, fresh=True)
+    rerun = Lineage(tmp_path, 3)
+    assert rerun.origin is None and not rerun.ranks[0].has_trained_before()
+    rerun.save(10)
+    assert Lineage(tmp_path, 4).read() == b"3 10"
+
+
+@pytest.mark.parametrize(("step", "has_gone_on"), [(10, True), (20, False), (30, True)])
+def test_a_rollback_knows_whether_a_checkpoints_own_job_trained_past_it(
+    tmp_path, step, has_gone_on
+):
+    Lineage(tmp_path, 7).save(10, 20)
+    assert not Lineage(tmp_path, 1).save(30, 40).ranks[0].has_gone_on_from(Checkpoint(0, 10))
+    job = rolled_back(tmp_path, Checkpoint(0, step), 1)
+    assert job.ranks[1].has_gone_on_from(job.origin) == has_gone_on
+
+
 def test_nothing_from_before_a_rollback_is_pruned_or_loaded(tmp_path):
     Lineage(tmp_path, 1).save(10, 20, 30)
     rebooted = rolled_back(tmp_path, Checkpoint(0, 10), 1, ended={"h0": 1})
@@ -554,13 +662,10 @@ def test_a_failed_save_is_not_cleared_once_a_former_writer_has_completed_and_tol
         assert again.read(0) == again.read(1) == b"1 %d" % named.step
 
 
-def test_a_failed_save_is_cleared_from_a_folder_that_has_no_room_for_a_name(tmp_path, monkeypatch):
-    def no_room(*_):
-        raise OSError(errno.ENOSPC, "No space left on device")
-
+def test_a_failed_save_is_cleared_from_a_folder_that_has_no_room_for_a_name(tmp_path):
     job = Lineage(tmp_path, 1).save(10).save(20, shards=[1])
-    monkeypatch.setattr("os.link", no_room)
-    job.ranks[0].clear_failed(job.view, 30)
+    with no_room("os.link"):
+        job.ranks[0].clear_failed(job.view, 30)
     assert kept(tmp_path) == ["lineage-0/step-10"]
 
 

@@ -1,5 +1,7 @@
 """No order of saves, prunes, restarts and reruns loses a checkpoint, and each rule is needed."""
 
+from contextlib import suppress
+
 import pytest
 from msgspec.structs import replace
 
@@ -20,6 +22,10 @@ A_FORMER_WRITER = World(shards=1, saves=((2, 0),), former=True)
 A_FORMER_WRITER_OF_SLICES = World(shards=1, saves=((2,),), former=True, slices=True)
 A_DEAF_WRITER = World(shards=1, saves=((8, 0),), is_deaf=True)
 A_ROLLBACK = World(shards=1, saves=((4, 0),), keep=2, rolls_back=True)
+A_RERUN_AFTER_A_ROLLBACK = World(1, saves=((3, 1), (0,)), keep=2, rolls_back=True, in_turn=True)
+A_ROLLBACK_ON_A_FULL_DISK = A_RERUN_AFTER_A_ROLLBACK._replace(saves=((2, 1), (0,)), fills=True)
+A_DELETION_AND_A_REFUSAL = World(2, ((1,), (0,), (0,)), misfit=True, in_turn=True, deletes=True)
+A_DELETION_ON_A_FULL_DISK = World(1, ((2,), (1,), (0,)), in_turn=True, deletes=True, fills=True)
 
 
 @pytest.mark.parametrize(
@@ -53,6 +59,21 @@ def test_nor_does_any_with_slices_a_former_writer_thinning_or_a_rollback(world, 
     model = Model(world)
     assert model.exhaust() > 500
     assert {"a prune", *reached} <= model.reached
+
+
+@pytest.mark.parametrize(
+    ("world", "reached"),
+    [
+        (A_RERUN_AFTER_A_ROLLBACK, {"a rollback"}),
+        (A_ROLLBACK_ON_A_FULL_DISK, {"a rollback", "no room"}),
+        (A_DELETION_AND_A_REFUSAL, {"a deletion"}),
+        (A_DELETION_ON_A_FULL_DISK, {"a deletion", "no room"}),
+    ],
+)
+def test_nor_does_a_job_that_ends_at_any_moment_a_deletion_or_a_full_disk(world, reached):
+    model = Model(world)
+    assert model.exhaust() > 500
+    assert {"a rerun loads", *reached} <= model.reached
 
 
 def test_nor_does_any_sampled_order_of_reads_in_a_larger_world():
@@ -130,6 +151,32 @@ class PrunesWhatItHasListed(Folder):
         return super().prune(view, keep, has_ended=True)
 
 
+class MarksNoRollback(Folder):
+    def mark_rollback(self, view):
+        pass
+
+
+class MarksARollbackByItsClaim(MarksNoRollback):
+    def origin(self, view):
+        origin = super().origin(view)
+        if view.rollback:
+            with suppress(OSError):
+                self.claim(view)
+        return origin
+
+
+class DropsItsLinksIfRefused(Folder):
+    def read(self, view, origin, read):
+        super().read(view, origin, read)
+        if (view.ledger, self._shard) == (2, 1):
+            self._disk.remove(self._look().begun_in(view.lineage, view).parent)
+
+
+class StartsWithNoRoomForLinks(Folder):
+    def _is_safe_unrecorded(self, view, origin):
+        return True
+
+
 @pytest.mark.parametrize(
     ("folder", "world", "harm"),
     [
@@ -146,6 +193,10 @@ class PrunesWhatItHasListed(Folder):
         (ThinsInSilence, A_DEAF_WRITER, "not on the disk|failed"),
         (LooksAndLeavesNoMark, A_DEAF_WRITER, "not on the disk|failed"),
         (PrunesWhatItHasListed, A_ROLLBACK, "not on the disk|failed"),
+        (MarksNoRollback, A_RERUN_AFTER_A_ROLLBACK, "left behind"),
+        (MarksARollbackByItsClaim, A_ROLLBACK_ON_A_FULL_DISK, "left behind"),
+        (DropsItsLinksIfRefused, A_DELETION_AND_A_REFUSAL, "a further run|a rerun began"),
+        (StartsWithNoRoomForLinks, A_DELETION_ON_A_FULL_DISK, "a further run|a rerun began"),
     ],
 )
 def test_a_planted_bug_is_found(folder, world, harm):

@@ -19,10 +19,11 @@ from typing import Any, BinaryIO, cast
 
 import xxhash
 
-MAGIC = b"firstfault checkpoint 3\n"
+MAGIC = b"firstfault checkpoint 4\n"
 _DIGESTS: dict[bytes, Callable[..., Any]] = {
     b"firstfault checkpoint 1\n": hashlib.sha256,
     b"firstfault checkpoint 2\n": xxhash.xxh3_128,
+    b"firstfault checkpoint 3\n": xxhash.xxh3_128,
     MAGIC: xxhash.xxh3_128,
 }
 _GONE = ".gone-"

@@ -4,6 +4,9 @@
     lineage-2/claim            the same file, once every rank has loaded that and trained with it
     lineage-2/choice           whether that checkpoint stands, or was pruned before it was linked
     lineage-2/void             the intent again, in the second case
+    lineage-2/unread           likewise: that checkpoint was damaged, so these links do not count
+    lineage-2/back-7-0-10      likewise: in epoch 7 its job was rolled back to lineage-0/step-10
+    lineage-2/back-7           likewise: its job began in epoch 7 with `--fresh`
     lineage-2/step-20/shard-3
     lineage-2/step-20/slices-3/ what twins wrote of that shard, if its file is only their index
     lineage-2/step-20/by-5-h7  a rank of generation 5 on that host has begun to write a shard
@@ -19,7 +22,8 @@
 Each ledger counts its lineages from 0, so the folder numbers them for itself, and a `Checkpoint`
 here has the folder's number. Intents and claims are never removed. Jobs are in the order of their
 first intents, and one job's lineages in the order of its ledger. The last that has a claim is the
-folder's *head*. A checkpoint is complete when all its shards are there.
+folder's *head*. A `Decision` counts in its place, from when it is marked until a lineage of that
+epoch or a later one has a claim. A checkpoint is complete when all its shards are there.
 
 Format 1 has no intents, and calls a claim `owner`. Release 0.1.0 made no claims at all, so each of
 its lineages counts as a job of its own that follows from the one before.
@@ -64,6 +68,23 @@ class Intent(Struct, frozen=True):
     first_epoch: int | None = None  # of its job. Format 1 does not say
 
 
+class Decision(Struct, frozen=True):
+    """An operator's, to go back. It is only a name, so a full disk has room for it as a rule."""
+
+    epoch: int
+    checkpoint: Checkpoint | None  # None is step 0
+
+    def __str__(self) -> str:
+        at = self.checkpoint
+        return f"back-{self.epoch}-{at.lineage}-{at.step}" if at else f"back-{self.epoch}"
+
+    @classmethod
+    def parse(cls, name: str) -> "Decision | None":
+        if not (found := re.fullmatch(r"back-(\d+)(?:-(\d+)-(\d+))?", name)):
+            return None
+        return cls(int(found[1]), Checkpoint(int(found[2]), int(found[3])) if found[2] else None)
+
+
 class Lineage(Struct, frozen=True):
     number: int
     intent: Intent | None  # None if release 0.1.0 wrote it
@@ -71,6 +92,8 @@ class Lineage(Struct, frozen=True):
     steps: tuple[int, ...]  # that have a folder, complete or not; the newest first
     has_parent: bool  # it holds links to its parent's shards
     is_void: bool = False  # its parent was pruned before that, so its ranks chose again
+    is_unread: bool = False  # its parent was damaged, and an operator was told to remove that
+    decisions: tuple[Decision, ...] = ()  # of its job
 
     @property
     def folder(self) -> str:
@@ -123,9 +146,42 @@ class Lineages:
     def begun_in(self, epoch: int, view: View) -> Lineage | None:
         return next((at for at in self.of_job(view) if at.epoch == epoch and not at.is_void), None)
 
+    def of_ledger(self, ledger: int, epoch: int) -> Lineage | None:
+        """In whichever of its jobs."""
+        ours = (at for at in self.by_number.values() if at.job and at.job[0] == ledger)
+        return next((at for at in ours if at.epoch == epoch and not at.is_void), None)
+
     def head(self) -> Lineage | None:
         claimed = (lineage for lineage in self.by_number.values() if lineage.claimed)
         return max(claimed, key=self.order, default=None)
+
+    def decision(self) -> Decision | None:
+        """The latest, if no lineage has trained since."""
+        head, made = self.head(), self._decisions()
+        if not made:
+            return None
+        order, _, decision = made[-1]
+        return decision if head is None or order > self.order(head) else None
+
+    def _decisions(self) -> list[tuple[tuple[int, int], Lineage, Decision]]:
+        """In order, each with the lineage that holds it."""
+        made = (
+            ((self.order(lineage)[0], each.epoch), lineage, each)
+            for lineage in self.by_number.values()
+            for each in lineage.decisions
+        )
+        return sorted(made, key=lambda each: each[0])
+
+    def has_gone_on_from(self, checkpoint: Checkpoint) -> bool:
+        """Whether a rollback chose it from a history in which its own job had trained past it."""
+        asked = (at for _, at, each in self._decisions() if each.checkpoint == checkpoint)
+        lineage, owner = next(asked, None), self.by_number.get(checkpoint.lineage)
+        while lineage and lineage is not owner and lineage.origin not in (None, checkpoint):
+            lineage = self.by_number.get(lineage.origin.lineage) if lineage.origin else None
+        if not (lineage and owner and lineage.job == owner.job):
+            return False
+        siblings = (each for each in self.by_number.values() if each.job == owner.job)
+        return any(step > checkpoint.step for each in siblings for step in each.steps)
 
     def order(self, lineage: Lineage) -> tuple[int, int]:
         siblings = (n for n, other in self.by_number.items() if other.job == lineage.job)
@@ -136,7 +192,7 @@ class Lineages:
         below = inf
         while lineage:
             number = lineage.number
-            steps = lineage.steps or self._steps_that_children_hold(number)
+            steps = sorted({*lineage.steps, *self._steps_that_children_hold(number)}, reverse=True)
             yield from (Checkpoint(number, step) for step in steps if step < below)
             if lineage.intent is None:
                 earlier = (other for n, other in self.by_number.items() if n < number)
@@ -146,6 +202,22 @@ class Lineages:
                 lineage, below = self.by_number.get(origin.lineage), origin.step
             else:
                 return
+
+    def history_of(self, checkpoint: Checkpoint | None) -> Iterator[Checkpoint]:
+        """That one, then those that led to it."""
+        if checkpoint:
+            yield checkpoint
+            earlier = self.history(self.by_number.get(checkpoint.lineage))
+            yield from (each for each in earlier if each.step < checkpoint.step)
+
+    def at_step(self, lineage: Lineage, step: int) -> Checkpoint | None:
+        """The one of that step in its history that can be loaded. Other folders have late files."""
+        shards = [f"shard-{shard}" for shard in range(self._shape.shards)]
+        for each in (each for each in self.history(lineage) if each.step == step):
+            copies = self.copies(each, lineage)
+            if all(any(self._disk.has(f"{copy}/{name}") for copy in copies) for name in shards):
+                return each
+        return None
 
     def before_any_break(self, checkpoint: Checkpoint) -> Checkpoint | None:
         """What its own job restarts from in its place. None is step 0."""
@@ -163,7 +235,9 @@ class Lineages:
     def latest(self) -> Checkpoint | None:
         """What a new job resumes from."""
         most_shards = 0  # of a checkpoint whose shape is not known
-        for checkpoint in self.history(self.head()):
+        decision = self.decision()
+        history = self.history_of(decision.checkpoint) if decision else self.history(self.head())
+        for checkpoint in history:
             lineage = self.by_number.get(checkpoint.lineage)
             shards = max(len(self._shards_in(copy)) for copy in self.copies(checkpoint))
             if lineage and lineage.intent:
@@ -178,23 +252,37 @@ class Lineages:
             most_shards = max(most_shards, shards)
         if most_shards:  # with no claim, a smaller shape looks like a save that was cut short
             raise self._other_shape(f"has only {most_shards} of {self._shape.shards} shards")
+        if decision and decision.checkpoint:
+            gone = self._disk.root / folder_of(decision.checkpoint)
+            raise Unusable(
+                f"the last job was rolled back to {gone}, which is gone, with all before it; "
+                f"delete the file lineage-*/{decision} to resume from what it had left behind, or "
+                "give this job a new folder"
+            )
         return None
 
     def copies(self, checkpoint: Checkpoint, reader: Lineage | None = None) -> list[str]:
         """The folders that may hold its shards: its own, and then those of its children.
 
         A child that has not trained may have been refused, and that checkpoint removed for it. So
-        it counts only for its own job, unless all of the parent lineage's have been deleted.
+        it counts only for its own job, unless the parent lineage has none left.
         """
         owner = self.by_number.get(checkpoint.lineage)
-        is_cleared = owner is not None and not owner.steps
         trusted = (
-            c
-            for c in self.by_number.values()
-            if c.claimed or is_cleared or (reader and c.job == reader.job)
+            child.parent
+            for child in self.by_number.values()
+            if child.has_parent and child.origin == checkpoint
+            if child.claimed
+            or (reader and child.job == reader.job)
+            or (owner and not child.is_unread and self._has_none_left(owner))
         )
-        children = (c for c in trusted if c.origin == checkpoint)
-        return [folder_of(checkpoint), *(child.parent for child in children if child.has_parent)]
+        return [folder_of(checkpoint), *trusted]
+
+    def holds_parent(self, lineage: Lineage) -> bool:
+        return len(self._shards_in(lineage.parent)) == self._shape.shards
+
+    def _has_none_left(self, lineage: Lineage) -> bool:
+        return not any(self.is_complete(Checkpoint(lineage.number, at)) for at in lineage.steps)
 
     def is_complete(self, checkpoint: Checkpoint) -> bool:
         return len(self._shards_in(folder_of(checkpoint))) == self._shape.shards
@@ -208,9 +296,9 @@ class Lineages:
     def _is_by_break(self, checkpoint: Checkpoint) -> bool:
         return self.is_complete(checkpoint) and BY_BREAK in self._disk.names(folder_of(checkpoint))
 
-    def _steps_that_children_hold(self, number: int) -> list[int]:
+    def _steps_that_children_hold(self, number: int) -> set[int]:
         origins = {each.origin for each in self.by_number.values() if each.has_parent}
-        return sorted((at.step for at in origins if at and at.lineage == number), reverse=True)
+        return {at.step for at in origins if at and at.lineage == number}
 
     def _shards_in(self, folder: str) -> list[int]:
         try:
@@ -232,7 +320,14 @@ class Lineages:
             return None
         intent = self._intents[number] if files else None
         return Lineage(
-            number, intent, files != ["intent"], steps, "parent" in names, "void" in names
+            number,
+            intent,
+            claimed=files != ["intent"],
+            steps=steps,
+            has_parent="parent" in names,
+            is_void="void" in names,
+            is_unread="unread" in names,
+            decisions=tuple(filter(None, map(Decision.parse, names))),
         )
 
     def _other_shape(self, fact: str) -> Unusable:

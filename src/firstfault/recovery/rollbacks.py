@@ -3,6 +3,7 @@
 Only the folder knows which are kept, so the rank that prunes tells of them. The plan names a step
 of the latest lineage that has saved, and the ranks look for it among all that led to that lineage.
 From then on the ledger holds that checkpoint as the job's, so a fault cannot undo the rollback.
+The folder gets a mark of it for later runs. If the job ends first, the next one's view carries it.
 
 That rank spares what it would have listed as of the ledger's checkpoint. So whatever is in a list
 that reaches as far will still be there, however late the rank hears of the plan.
@@ -10,6 +11,7 @@ that reaches as far will still be there, however late the rank hears of the plan
 
 from msgspec.structs import replace
 
+from firstfault.job.spec import Job
 from firstfault.job.view import MAX_KEPT, Checkpoint
 from firstfault.observe.roster import Roster
 from firstfault.records import Plan
@@ -24,6 +26,14 @@ def kept(state: JobState, roster: Roster) -> tuple[int, ...]:
     lineage, beats = state.view.lineage, roster.beats.standing
     told = (beats[host] for host in state.writers if state.running and host in beats)
     return max((beat.kept for beat in told if beat.kept and beat.epoch >= lineage), default=())
+
+
+def is_still_fresh(state: JobState, job: Job, command: str) -> bool:
+    """Whether this is the last job again, whose `--fresh` may never have reached its folder."""
+    last, view = state.first_job, state.view
+    is_same = (job.name, job.code, job.checkpoints) == (last.name, last.code, last.checkpoints)
+    has_begun = state.has_ever_trained or state.checkpoint is not None
+    return view.fresh and is_same and command in ("", view.command) and not has_begun
 
 
 def why_wait(plan: Plan, state: JobState, roster: Roster) -> str:

@@ -9,6 +9,8 @@ checkpoint is from before the plan, with no clock:
   for one if a writer says that it may thin its checkpoints, since it spares what a look has marked.
 - Its writers had ended. Each signs its checkpoint, and a plan that follows a reboot lists those
   whose agents have said so. A host that is silent may be running still, so it is not listed.
+
+A look also marks a rollback in the folder, since the job may end before any new rank has joined.
 """
 
 from collections.abc import Mapping
@@ -38,9 +40,9 @@ class Lookouts:
         if not (is_due and state.running and state.job.elastic):
             return []
         thinners, since_s, self._marking_since_s = self._thinners(), self._marking_since_s, inf
-        if not thinners and all(
-            roster.is_heard(host, now_s) or not state.runs_ranks(host) for host in state.writers
-        ):
+        is_rolling_back = 0 < state.view.rollback == state.view.lineage and not state.has_trained
+        unheard = (h for h in state.writers if not roster.is_heard(h, now_s))
+        if not (thinners or is_rolling_back or any(map(state.runs_ranks, unheard))):
             return []
         path = self._path()
         heard = [host for host in state.known if path and roster.is_heard(host, now_s)]

@@ -25,7 +25,10 @@ class FolderLooks:
         on_found: Callable[[View, Checkpoint | None, int, float], None],
         user: User | None = None,
     ) -> None:
-        """`on_found` is also given the folder's hash, and how long the look took."""
+        """`on_found` is also given the folder's hash, and how long the look took.
+
+        A host that cannot tell gives no answer, so that a plan waits for another's.
+        """
         self._on_found, self._user = on_found, user
         self._thread = threading.Thread()
 
@@ -33,14 +36,17 @@ class FolderLooks:
         loop = asyncio.get_running_loop()
 
         def run() -> None:
-            if self._user:  # a file server may deny root
-                self._user.open_files_as()
-            shape, found, began_s = Shape(look.job.tp, look.job.pp), None, time.monotonic()
+            shape, began_s = Shape(look.job.tp, look.job.pp), time.monotonic()
             folder = Folder(Disk(Path(os.fsdecode(look.path))), shape, shard=0)
-            with suppress(OSError, Unusable):
-                if not folder.root.exists():  # so another host's answer is worth the wait
-                    return
+            try:
+                if self._user:  # a file server may deny root
+                    self._user.open_files_as()
+                folder.root.stat()
+                folder.check_seen(look.view)
+                folder.mark_rollback(look.view)
                 found = folder.latest_complete(look.view, marks=True)
+            except (OSError, Unusable):
+                return
             took_s = time.monotonic() - began_s
             with suppress(RuntimeError):  # the agent has closed its loop
                 loop.call_soon_threadsafe(

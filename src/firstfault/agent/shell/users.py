@@ -6,6 +6,7 @@ each file that a rank must write.
 """
 
 import ctypes
+import errno
 import json
 import os
 import pwd
@@ -20,6 +21,7 @@ READS, WRITES = 0o640, 0o660  # modes of the agent's files, for the user's group
 LISTS, PASSES = 0o2750, 0o710  # and of its folders. New files in the first get that group
 ERRORS = "errors"  # the user's own folder among the logs, for torchrun's error files
 _CAP_SYS_PTRACE = 19  # from linux/capability.h
+_SETGROUPS = {"x86_64": 116, "aarch64": 159, "riscv64": 159, "ppc64le": 81}  # from asm/unistd.h
 
 
 class User(NamedTuple):
@@ -58,7 +60,16 @@ class User(NamedTuple):
         os.umask(self.umask)
 
     def open_files_as(self) -> None:
-        """In the calling thread alone, and for the rest of its life."""
+        """In the calling thread alone, and for the rest of its life. Raises OSError.
+
+        The C library's `setgroups` changes every thread, and the system call only the caller.
+        """
+        if (number := _SETGROUPS.get(machine := os.uname().machine)) is None:
+            raise OSError(errno.ENOSYS, f"a thread cannot take on a user's groups on {machine}")
+        groups = (ctypes.c_uint32 * len(self.groups))(*self.groups)
+        call = ctypes.CDLL(None, use_errno=True).syscall
+        if call(ctypes.c_long(number), ctypes.c_long(len(groups)), groups):
+            raise OSError(ctypes.get_errno(), "setgroups has failed")
         _open_files_as(self.uid, self.gid)
 
     def environment(self, given: Mapping[str, str]) -> dict[str, str]:

@@ -31,6 +31,7 @@ from firstfault.coordinator.local import LocalClient, NoQuorum, Refused
 from firstfault.evidence.events import Event
 from firstfault.job import hostlist
 from firstfault.job.spec import Job
+from firstfault.recovery import rollbacks
 from firstfault.recovery.state import JobState
 from firstfault.report.models import (
     Action,
@@ -318,9 +319,10 @@ def _request(verb: str, action: Action, state: JobState, in_file: Job | None) ->
             PackedJob.of(job).unpack()  # as every agent will
         except hostlist.HostlistError as error:
             raise ValueError(f"the job has too many hosts or spares: {error}") from error
-        restore = None if action.fresh else state.checkpoint
+        fresh = action.fresh or rollbacks.is_still_fresh(state, job, action.command)
+        restore = None if fresh else state.checkpoint
         size = state.wanted_size if action.job is None else 0
-        return records.Begin(job, restore, fresh=action.fresh, command=action.command, size=size)
+        return records.Begin(job, restore, fresh=fresh, command=action.command, size=size)
     requests: dict[str, records.Request] = {
         "stop": records.StopJob(action.now, action.failure),
         "pause": records.Pause(action.reason),

@@ -15,6 +15,7 @@ in the folder to show it.
 Each `view` is the one that the rank acts in. Only `show` may be called off the training thread.
 """
 
+import math
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -53,6 +54,7 @@ RECORD_POLL_S = 0.05
 FAILING_WAIT_S = 1.0  # a failing rank's twins wait for its death, so it spares a save only this
 
 LONGEST_POLL_S = 0.5
+LIST_EVERY_S = 5.0  # an operator may delete an earlier run's checkpoints at any time
 
 DIGESTS = "next-digest-a", "next-digest-b"  # two twins' of a checkpoint's state
 UPDATE = "next-update"  # the name of a checkpoint's record of that
@@ -82,6 +84,7 @@ class Checkpoints:
         self.path_hash = self._folder.path_hash
         self.trouble = ""
         self.is_rerun = False  # what it has loaded is not this job's own
+        self.ending_stands = False  # but a rollback has named it, and its job had trained past it
         self.job_name = f"job{runtime.driver.view.ledger}-{runtime.driver.view.first_epoch}"
         self._job_number = 0  # in the folder, as last seen
         self._origin: Checkpoint | None = None
@@ -100,6 +103,7 @@ class Checkpoints:
         self._steps_in_view = (-1, 0)  # a view's number, and how many
         self._awaits_ledger = False  # it could prune more, if the ledger had caught up
         self._pruned_by: Checkpoint | None = None
+        self._listed_s: float | None = None  # when it last told what is kept, if that still stands
         self._task = threading.Thread()
         self._is_written, self._gives_up = threading.Event(), threading.Event()  # of that task
         self._is_written.set()
@@ -123,6 +127,7 @@ class Checkpoints:
             # To save that step again would claim the folder for a run that has trained nothing.
             self._saved_step = self._origin.step if self._origin else None
             self.is_rerun = not (self._origin and self._folder.is_of_job(view, self._origin))
+            self.ending_stands = bool(self._origin and self._folder.has_gone_on_from(self._origin))
             if correction := self._folder.correction(view):
                 self._runtime.tell(self._runtime.driver.found, correction)
         if self._origin and self.speaks:
@@ -186,7 +191,8 @@ class Checkpoints:
     def note_shared(self, view: View, step: int, means: dict[str, float]) -> None:
         """What twins shared just after a checkpoint's step is averaged only in the next one."""
         if means and step == self._begun_step:
-            with suppress(OSError, Unusable):  # the checkpoint holds its writer's own values
+            # After an error, the checkpoint still holds its writer's own values.
+            with self.on_storage(), suppress(OSError, Unusable):
                 self._folder.save_shared(view, step, means)
 
     def has_begun(self, step: int) -> bool:
@@ -289,8 +295,22 @@ class Checkpoints:
             self._staging.release()
             if self.trouble:
                 self._report("")
-        if not self._task.is_alive() and self._can_prune_further():
+        if not self._task.is_alive():
+            self._tend(view)
+
+    def _tend(self, view: View) -> None:
+        """Works out what is due from the folder, since this rank may have just taken over."""
+        age_s = math.inf if self._listed_s is None else time.monotonic() - self._listed_s
+        if self.slicing.has_lost_its_writer():
+            self._begin(self.slicing.look_for_the_writers)
+        elif self._can_prune_further() or (self._leads() and age_s > LIST_EVERY_S):
+            self._listed_s = time.monotonic()  # even if it cannot
             self._begin(lambda: self._prune(view))
+        elif (
+            2 * LIST_EVERY_S < age_s < math.inf
+        ):  # by when the rank that prunes has told of its own
+            self._listed_s = None
+            self._runtime.position.publish(kept=())
 
     def save(
         self,
@@ -486,6 +506,7 @@ class Checkpoints:
         self._runtime.tell(self._runtime.driver.found, Checkpoint(view.lineage, step))
 
     def _tell_of_kept(self, view: View) -> None:
+        self._listed_s = time.monotonic()
         self._runtime.position.publish(kept=self._folder.kept(view, self._keep))
 
     def _leads(self) -> bool:
@@ -524,8 +545,6 @@ class Checkpoints:
         except (Unusable, NotADirectoryError, PermissionError) as error:
             if view.lineage != view.first_epoch and not isinstance(error, Unusable):
                 raise  # the job has used this path before, so this host is what differs
-            with suppress(OSError, Unusable):
-                self._folder.give_up(view)
             raise RefusalError(f"cannot use the checkpoint folder: {error}") from None
 
     @contextmanager

@@ -11,6 +11,7 @@ import enum
 import threading
 import time
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from functools import partial
 from typing import BinaryIO, NamedTuple
 
@@ -52,6 +53,13 @@ class Awaited(NamedTuple):
     give_up_s: float
 
 
+class _Begun(NamedTuple):
+    view: View
+    step: int
+    writer: int
+    twins: Sequence[int]
+
+
 class Slicing:
     def __init__(self, folder: Folder, runtime: Runtime) -> None:
         self._folder, self._runtime = folder, runtime
@@ -59,6 +67,7 @@ class Slicing:
         self._thread, self._patient_until_s = threading.Thread(), 0.0
         self._took_s = 0.0  # to write its latest
         self._has_lost_a_twin = False  # in the latest that it has awaited
+        self._begun: _Begun | None = None  # the latest save, while its writer is in the job
         self.awaited: list[Awaited] = []  # the oldest first
         self.again = Again.NO
         self.has_left_files = False  # of a checkpoint that will never be complete
@@ -80,6 +89,8 @@ class Slicing:
                 fail(f"replica {name.replica} could not write its own: {error}")
             self._took_s = time.monotonic() - began_s
 
+        if is_needed and (writer := self._runtime.driver.writer) is not None:
+            self._begun = _Begun(view, step, writer, shared.division.writers)
         if (replica := self._runtime.replica) not in shared.division.writers:
             return self._staging.release()
         if not self.wait():
@@ -103,6 +114,25 @@ class Slicing:
             with self._runtime.tracker.long_section(STORAGE_S):
                 self._thread.join(max(self._patient_until_s - time.monotonic(), 0))
         return not self._thread.is_alive()
+
+    def has_lost_its_writer(self) -> bool:
+        """Whether nobody awaits the latest save any more, and this is the twin to see to that."""
+        begun, latest = self._begun, self._runtime.driver.latest
+        if begun is None or not _has_left(begun.writer, begun.view, latest):
+            return False
+        staying = (each for each in begun.twins if not _has_left(each, begun.view, latest))
+        return next(staying, None) == self._runtime.replica
+
+    def look_for_the_writers(self) -> None:
+        """Asks for another save, unless that writer had completed its own."""
+        begun, self._begun, complete = self._begun, None, None
+        if begun is None:
+            return
+        with suppress(OSError, Unusable):  # then a save reports the trouble
+            complete = self._folder.latest_complete(begun.view)
+        if complete is None or complete.step < begun.step:
+            why = f"replica {begun.writer} has left before it completed it"
+            self._fail(begun.step, why, Again.IN_SLICES)
 
     def _write(self, view: View, step: int, name: Name, tensors: Sequence[torch.Tensor]) -> str:
         def write(file: BinaryIO) -> str:
