@@ -77,6 +77,7 @@ These twenty decisions shape the product most.
 - [Planned moves: giving up a seat before leaving](planned-moves.md)
 - [Resizing a running job](resizing.md)
 - [Rolling back, and deleting nothing](rolling-back.md)
+- [Marking a rollback in the folder](marking-a-decision-in-the-folder.md)
 - [Rolling out new code: built, and not released](rolling-out.md)
 
 ## The step and PyTorch

@@ -66,18 +66,20 @@ def test_a_rollback_to_a_step_that_was_never_saved_is_refused(tmp_path, step):
     assert site.loaded() == (step if step in saved else None)
 
 
-@pytest.mark.parametrize("has_ended", [False, open_bug(True, "it prunes what it has listed")])
-def test_a_rollback_in_a_scripts_last_heartbeat_loads_its_step_or_is_refused(tmp_path, has_ended):
+@pytest.mark.parametrize("is_stopping", [False, True])
+def test_a_rollback_in_a_scripts_last_heartbeat_loads_its_step_or_is_refused(tmp_path, is_stopping):
     site = Writing.training().write_to(tmp_path, keep=3)
     site.save(10, 20, 30)
     site.tell()
     site.save(40)
-    site.folder.prune(replace(site.writer.view, recorded=site.state.checkpoint), 3, has_ended)
+    if is_stopping:
+        site.choose(records.Stop())
+    site.folder.prune(replace(site.state.view, recorded=site.state.checkpoint), 3)
     site.roll_back(10)
-    assert site.loaded() in ({10, None} if has_ended else {10})
+    assert site.loaded() == (None if is_stopping else 10)
 
 
-@pytest.mark.parametrize("is_seen", [True, open_bug(False, "no look has marked it")])
+@pytest.mark.parametrize("is_seen", [True, False])
 def test_a_plan_names_no_checkpoint_that_a_deaf_writer_then_thins(tmp_path, is_seen):
     """The writer's view never changes, since it hears of no record and no plan."""
     site = Writing.training().write_to(tmp_path, keep=1)

@@ -228,6 +228,10 @@ def test_no_plan_names_what_a_deaf_writer_may_thin_until_a_look_has_marked_it(ca
         site.break_gpu("h1", "h3")
     assert site.looks and not site.looked and not site.state.plans
     site.wait(min(listing_s, site.job.policy.join_timeout_s) + 1)
+    if listing_s > site.job.policy.join_timeout_s:
+        assert not site.state.plans
+        site.listing_s = 0
+        site.wait(3)
     assert site.state.plans[0].restore == site.saved
 
 

@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from firstfault.job.view import Checkpoint, PassedOver, View
+from firstfault.job.view import UNSEEN, Checkpoint, PassedOver, View
 from firstfault.rank.disk import Disk
 from firstfault.rank.folder import Fenced, Folder, UnseenFolderError
 from firstfault.rank.lineages import Shape, Unusable
@@ -124,6 +124,20 @@ def test_it_loads_none_that_may_have_been_saved_after_its_plan(tmp_path, how):
     else:
         first.save(30, host="" if how == "unsigned" else "h1")
     assert Lineage(tmp_path, 1, **restart(2, **view)).origin == Checkpoint(0, 20)
+
+
+@pytest.mark.parametrize("known", [None, Checkpoint(0, 10)])
+def test_a_restart_that_was_planned_blind_passes_over_no_checkpoint(tmp_path, known):
+    Lineage(tmp_path, 1).save(10, 20).save(30, shards=[0])
+    with pytest.raises(Unusable, match="step 20, which nobody had seen"):
+        Lineage(tmp_path, 1, **restart(1, restore=known, ended={"h0": UNSEEN}))
+    assert Lineage(tmp_path, 2).read() == b"1 20"
+
+
+@pytest.mark.parametrize("known", [None, Checkpoint(0, 10)])
+def test_it_starts_if_there_is_none_to_pass_over(tmp_path, known):
+    Lineage(tmp_path, 1).save(*[10] * bool(known)).save(20, shards=[0])
+    assert Lineage(tmp_path, 1, **restart(1, restore=known, ended={"h0": UNSEEN})).origin == known
 
 
 @pytest.mark.parametrize("deleted", [[20], [10, 20]])

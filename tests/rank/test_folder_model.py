@@ -148,7 +148,7 @@ class LooksAndLeavesNoMark(Folder):
 
 class PrunesWhatItHasListed(Folder):
     def prune(self, view, keep):
-        return super().prune(view, keep, has_ended=True)
+        return super().prune(replace(view, stopping=True), keep)
 
 
 class MarksNoRollback(Folder):

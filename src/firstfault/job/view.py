@@ -8,6 +8,7 @@ from firstfault.job.spec import Job
 
 MASTER_PORTS = 8  # on which an unchanged script's lives meet, in turn
 MAX_KEPT = 100  # checkpoints that a heartbeat lists
+UNSEEN = 0  # in `ended`, for a silent writer whose folder nobody has seen. None is known to have
 PORT_TAKEN = "the ranks cannot meet on port"  # begins the one refusal that a restart can mend
 
 

@@ -1,6 +1,6 @@
 """What a plan is made from, beyond the ledger: one coordinator's sight of the hosts right now."""
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from firstfault.job.view import Checkpoint, PassedOver
@@ -22,6 +22,7 @@ class Supply:
     dead: Collection[int] = ()  # replicas of which a process has ended
     finished: Collection[int] = ()  # replicas of which every script has run to its end
     ended: Mapping[str, int] = field(default_factory=dict)  # writers that can tell `ended_below`
+    unseen: Callable[[], Collection[str]] = tuple  # writers that may have saved, unknown to all
     unstarted: Collection[str] = ()  # holders that are silent, and have run no rank of this job
     passed_over: PassedOver | None = None  # the latest
 

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Collection
+from functools import partial
 
 from firstfault.effects import Now, Send
 from firstfault.job.spec import Job
@@ -114,6 +115,7 @@ class Supplies:
             finished=self.finished(),
             unstarted={host for host in awaited if owes_ranks(host, state, roster)},
             ended=self._ended_writers(now_s),
+            unseen=partial(self.lookouts.unseen, now_s),
         )
 
     def finished(self) -> set[int]:

@@ -10,6 +10,9 @@ checkpoint is from before the plan, with no clock:
 - Its writers had ended. Each signs its checkpoint, and a plan that follows a reboot lists those
   whose agents have said so. A host that is silent may be running still, so it is not listed.
 
+If no host can look, the plan goes ahead in the end, and lists the silent writer as `UNSEEN`. Its
+ranks then refuse to start if that writer has saved a later checkpoint, since nobody knows when.
+
 A look also marks a rollback in the folder, since the job may end before any new rank has joined.
 """
 
@@ -32,23 +35,19 @@ class Lookouts:
     def __init__(self, state: JobState, roster: Roster) -> None:
         self._state, self._roster = state, roster
         self._asked_at_s, self._turn = -inf, 0
-        self._marking_since_s = inf  # it has asked for looks for a writer that may thin
 
     def asks(self, now_s: float) -> list[Send]:
         state, roster = self._state, self._roster
         is_due = now_s - self._asked_at_s >= roster.timing.heartbeat_s
         if not (is_due and state.running and state.job.elastic):
             return []
-        thinners, since_s, self._marking_since_s = self._thinners(), self._marking_since_s, inf
         is_rolling_back = 0 < state.view.rollback == state.view.lineage and not state.has_trained
         unheard = (h for h in state.writers if not roster.is_heard(h, now_s))
-        if not (thinners or is_rolling_back or any(map(state.runs_ranks, unheard))):
+        if not (self._thinners() or is_rolling_back or any(map(state.runs_ranks, unheard))):
             return []
         path = self._path()
         heard = [host for host in state.known if path and roster.is_heard(host, now_s)]
         self._asked_at_s, self._turn = now_s, self._turn + LOOKERS
-        if thinners and heard:
-            self._marking_since_s = min(since_s, now_s)
         turns = range(self._turn, self._turn + min(LOOKERS, len(heard)))
         return [Send(heard[at % len(heard)], Ask(look_in=path)) for at in turns]
 
@@ -56,12 +55,19 @@ class Lookouts:
         """Why a full restart that has been due since then might not name the last checkpoint."""
         if self._state.job.elastic and self._roster.is_deaf(now_s):
             return "no host is heard, and one may have saved a later checkpoint"
-        is_patient = now_s - self._marking_since_s < self._state.job.policy.join_timeout_s
         thinners = self._thinners()
-        if thinners and is_patient and self._path() and self._looked_s(now_s) > FRESH_LOOK_S:
+        if thinners and self._path() and self._looked_s(now_s) > FRESH_LOOK_S:
             return f"{name_hosts(thinners)} may delete the checkpoint, until another host marks it"
         silent = self._awaited(since_s, now_s)
         return f"{name_hosts(silent)} may have just saved a checkpoint" if silent else ""
+
+    def unseen(self, now_s: float) -> list[str]:
+        """The writers that are silent, with no look made in all that silence."""
+        state, roster = self._state, self._roster
+        writers = filter(state.runs_ranks, state.writers) if state.job.elastic else ()
+        silent = sorted(host for host in writers if not roster.is_heard(host, now_s))
+        looked_s = self._looked_s(now_s) if silent else inf
+        return [host for host in silent if looked_s >= roster.silent_s(host, now_s)]
 
     def _thinners(self) -> list[str]:
         beats = self._roster.beats.standing

@@ -226,7 +226,7 @@ def _start(view: View) -> str:
         return ""
     if view.restore.lineage < view.first_epoch:
         return " from the latest checkpoint in its folder"
-    return f" from step {view.restore.step:,}{' or later' if view.ended else ''}"
+    return f" from step {view.restore.step:,}{' or later' if any(view.ended.values()) else ''}"
 
 
 def _attention(

@@ -3,7 +3,7 @@
 The coordinators are cut off while the ranks load. The job saves steps 20, 40 and 60. h0, which writes them, loses power,
 and 12 s later so does h1. 5 s later the coordinators are back. --control: they are cut off just after the first step.
 Only the job's file can tell them of the folder. --unnamed: it does not. Those files could then be from after the plan,
-so the job must start again from step 0, and leave them as they are.
+so no plan may load them. The job must train no step, say why, and resume from the last once an operator starts it.
 """
 
 import sys
@@ -33,6 +33,12 @@ def scenario(s, control):
     saved = sorted(int(f.parent.name[5:]) for f in shards)
     t = now()
     s.heal("cs")
+    if is_unnamed and not control:
+        until(lambda: s.journal("step", t) or s.status().get("condition") == "ended", 200, 1)
+        why = s.status().get("failure") or ""
+        if s.journal("step", t) or f"step {saved[-1]}" not in why:
+            return True, f"the folder had steps {saved}; the job was not held for them: {why}"
+        s.need(not s.cli("start", "--wait", 0)[0], "`start` was refused")
     first = (
         s.need(until(lambda: s.journal("step", t), 200, 1), "the job did not train again")[0]["n"]
         - 1
@@ -40,7 +46,7 @@ def scenario(s, control):
     seen = f"the folder had steps {saved}; the job went on from step {first}"
     if is_unnamed and not control:
         are_whole = all(f.exists() and f.read_bytes() == data for f, data in shards.items())
-        return first != 0 or not are_whole, f"{seen}; those files are whole: {are_whole}"
+        return first != saved[-1] or not are_whole, f"{seen}; those files are whole: {are_whole}"
     return first < saved[-1], seen
 
 

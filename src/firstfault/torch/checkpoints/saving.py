@@ -370,12 +370,12 @@ class Checkpoints:
         self._end_task()
         self.slicing.wait()
         self._is_at_an_end = False
-        self._prune(view, has_ended=True)
+        self._prune(view)
         deadline_s = time.monotonic() + RECORD_WAIT_S
         while self._awaits_ledger and not self.trouble and time.monotonic() < deadline_s:
             time.sleep(RECORD_POLL_S)
             if self._can_prune_further():
-                self._prune(view, has_ended=True)
+                self._prune(view)
 
     def close(self) -> None:
         if self._task.is_alive():
@@ -517,7 +517,7 @@ class Checkpoints:
         """The agent's view, whose `recorded` is newer than that of the rank's own."""
         return read_view(Path(self._assignment.run_dir))
 
-    def _prune(self, view: View, has_ended: bool = False) -> None:
+    def _prune(self, view: View) -> None:
         self._awaits_ledger = False
         if self._leads():
             with suppress(OSError, Unusable):  # the next save tries again
@@ -526,7 +526,7 @@ class Checkpoints:
                 if (ordered.ledger, ordered.lineage) == (view.ledger, view.lineage):
                     self._pruned_by = ordered.recorded
                     keep = 2 if self._keep == 1 and self._is_at_an_end else self._keep
-                    self._awaits_ledger = self._folder.prune(ordered, keep, has_ended)
+                    self._awaits_ledger = self._folder.prune(ordered, keep)
 
     def _can_prune_further(self) -> bool:
         with suppress(OSError):
