@@ -84,11 +84,11 @@ def test_a_plan_names_no_checkpoint_that_a_deaf_writer_then_thins(tmp_path, is_s
     """The writer's view never changes, since it hears of no record and no plan."""
     site = Writing.training().write_to(tmp_path, keep=1)
     site.save(*range(10, 110, 10), every_s=SLACK_S)
-    site.tell()
     if is_seen:
         site.saved = site.folder.latest_complete(site.writer.view, marks=True)
     else:
-        site.listing_s = 1e9
+        site.listing_s = 1e9  # before any is asked for, since a look that ends has left its mark
+    site.tell()
     site.break_gpu("h1", "h3")
     site.wait(site.job.policy.join_timeout_s + 1)
     site.save(*range(110, 160, 10), every_s=SLACK_S)

@@ -167,7 +167,8 @@ def test_a_rollback_outlasts_a_kill_and_deletes_no_later_checkpoint(run, tmp_pat
     os.kill(job.latest(0)["pid"], signal.SIGKILL)
     assert command.wait(120) == 0
     assert min(note["number"] for note in job.steps if note["generation"] == 2) == step
-    until(lambda: min(client.status().checkpoints, default=0) > step + 10)
+    until(lambda: sum(each > step + 10 for each in client.status().checkpoints) == 5)
+    assert step in client.status().checkpoints
     assert job.finish(4).count("full") == 1
     assert len(saved) > 2 and all(path.exists() for path in saved)
 

@@ -37,8 +37,11 @@ def test_the_job_saves_again_if_the_writer_dies_before_it_completes_a_save(job, 
 
 
 LISTS = """
-from pathlib import Path
-from firstfault.cli.connect import connect
+import subprocess
+
+def listed():
+    command = [sys.executable, "-m", "firstfault", "status", "--json"]
+    return json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)["checkpoints"]
 
 if job.generation:
     await_file("listed")
@@ -51,8 +54,7 @@ for step in job.steps(19):
         model(torch.ones(2) * step.batch).sum().backward()
     if job.step == 15 and job.replica == 1:
         wait_for(lambda: view().generation(0))
-        with connect(Path(os.environ["FIRSTFAULT_CONFIG"])) as client:
-            wait_for(lambda: client.status().checkpoints == (10,))
+        wait_for(lambda: 10 in listed())
         open("listed", "w").close()
 """
 
