@@ -20,7 +20,7 @@ from firstfault.torch.checkpoints.by_name import OtherModel  # noqa: E402
 from firstfault.torch.checkpoints.foreign import Foreign, _tree, place  # noqa: E402
 from firstfault.torch.loop.bookmark import Bookmark, Lines  # noqa: E402
 from firstfault.torch.loop.course import Course  # noqa: E402
-from firstfault.torch.loop.files import Exports  # noqa: E402
+from firstfault.torch.loop.files import Duty, Exports  # noqa: E402
 from firstfault.torch.state.tracked import State  # noqa: E402
 from tests.pytorch.test_files import suspended  # noqa: E402
 from tests.rank.test_folder import Lineage  # noqa: E402
@@ -178,7 +178,8 @@ def test_an_export_is_whole_at_every_line_of_the_next_and_the_latest_stands(tmp_
         data = root / f"export/firstfault-1-{turn}.0"
         dcp.save({"step": epoch}, checkpoint_id=data)
         takes = SimpleNamespace(job_name="job", take_turn=turns.take_turn, turns_at=turns.turns_at)
-        return partial(place, data, turn, Exports(takes))
+        put = partial(Exports(takes).write, root / "export/.metadata", turn)
+        return partial(place, data, Duty(turn, put))
 
     def exported(root):
         return foreign(root / "export", batches=0).course().step

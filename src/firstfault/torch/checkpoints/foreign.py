@@ -29,7 +29,7 @@ from firstfault.torch.checkpoints import extras, names
 from firstfault.torch.checkpoints.by_name import Load, Named, no_place, outlines_of
 from firstfault.torch.loop.bookmark import Bookmark, Lines
 from firstfault.torch.loop.course import Course
-from firstfault.torch.loop.files import Exports
+from firstfault.torch.loop.files import Duty
 from firstfault.torch.refusal import RefusalError
 from firstfault.torch.state import digests
 from firstfault.torch.state.tracked import State
@@ -177,8 +177,7 @@ def export(
     state: State,
     course: Course,
     job: Job,
-    exports: Exports,
-    leads: bool,
+    await_turn: Callable[[Path], Duty | None],
     script: Script,
 ) -> bool:
     """In every rank of a replica, whose first decides.
@@ -188,9 +187,9 @@ def export(
     import torch.distributed.checkpoint as dcp
 
     shard = dist.group.WORLD.rank()
-    turn = exports.next_turn(folder / METADATA, course.step, 2 * course.loop + bool(course.ending))
-    name = f"{_DATA}{turn}.{secrets.token_hex(4)}"
-    first = [(name, _may_replace(folder)) if leads and not shard else ("", True)]
+    first, duty = [("", True)], None if shard else await_turn(folder / METADATA)
+    if duty:
+        first = [(f"{_DATA}{duty.turn}.{secrets.token_hex(4)}", _may_replace(folder))]
     dist.broadcast_object_list(first, group_src=0)
     name, may_replace = first[0]
     if not may_replace:
@@ -204,14 +203,14 @@ def export(
         now = partial(_tree, state, course, job, bookmark)
         note = folder / name / f"{_LATER}-{shard}"
         script.after_phase(partial(_note_later, note, _digest_of_tensors(tree), now))
-    placed = [not shard and place(folder / name, turn, exports)]
+    placed = [duty is not None and place(folder / name, duty)]
     dist.broadcast_object_list(placed, group_src=0)
     return placed[0]
 
 
-def place(data: Path, turn: Turn, exports: Exports) -> bool:
+def place(data: Path, duty: Duty) -> bool:
     """Until one rename makes that subfolder the export, the one before stays whole."""
-    folder, disk = data.parent, Disk(data.parent.parent)
+    folder, disk, turn = data.parent, Disk(data.parent.parent), duty.turn
     try:
         # Under PyTorch 2.11, what `dcp.save` returns does not say where the tensors lie.
         metadata = pickle.loads((data / METADATA).read_bytes())
@@ -220,7 +219,7 @@ def place(data: Path, turn: Turn, exports: Exports) -> bool:
         return False
     for each in metadata.storage_data.values():
         each.relative_path = f"{data.name}/{each.relative_path}"
-    if not exports.write(folder / METADATA, turn, partial(pickle.dump, metadata)):
+    if not duty.put(partial(pickle.dump, metadata)):
         return False
     disk.sync(f"{folder.name}/{METADATA}")
     for other in [each for each in folder.iterdir() if _ANY_DATA.match(each.name)]:
