@@ -31,7 +31,7 @@ def kept(state: JobState, roster: Roster) -> tuple[int, ...]:
 def is_still_fresh(state: JobState, job: Job, command: str) -> bool:
     """Whether this is the last job again, whose `--fresh` may never have reached its folder."""
     last, view = state.first_job, state.view
-    is_same = (job.name, job.code, job.checkpoints) == (last.name, last.code, last.checkpoints)
+    is_same = (job.name, job.checkpoints) == (last.name, last.checkpoints)  # it may be mended
     has_begun = state.has_ever_trained or state.checkpoint is not None
     return view.fresh and is_same and command in ("", view.command) and not has_begun
 
