@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from firstfault import records
 from firstfault.effects import Broadcast
-from firstfault.job.view import Checkpoint
+from firstfault.job.view import UNSEEN, Checkpoint
 from firstfault.recovery import rollbacks
 from firstfault.wire.messages import Ask, Duty
 from tests.decider.site import Site
@@ -53,7 +53,8 @@ def test_it_loads_nothing_later_of_a_writer_that_may_run_on(writer_is_heard):
     site = outage(writer_is_heard)
     site.wait(0 if writer_is_heard else site.job.policy.join_timeout_s)
     plan = site.state.plans[0]
-    assert (plan.scope, plan.or_later, plan.ended) == ("full", False, {})
+    assert (plan.scope, plan.or_later) == ("full", False)
+    assert plan.ended == ({} if writer_is_heard else {"h0": UNSEEN})
 
 
 def test_the_wait_goes_on_though_every_replica_has_lost_a_rank():
@@ -152,6 +153,18 @@ def test_a_checkpoint_is_loaded_though_the_jobs_first_step_was_never_heard_of(is
     site.wait(4)
     site.saved = Checkpoint(site.state.view.lineage, 5)
     assert lose_all_replicas(site).restore == site.saved
+
+
+@pytest.mark.parametrize("look", ["it ends", "it never ends", "nobody knows where"])
+def test_a_plan_names_a_silent_writer_whose_folder_nobody_has_seen(look):
+    site = never_heard_to_join("" if look == "nobody knows where" else "/run-7")
+    site.listing_s = 1e9 if look == "it never ends" else 0
+    site.lose_agent("h0")
+    site.wait(3)
+    site.break_gpu("h1", "h3")
+    site.wait(site.job.policy.join_timeout_s * (look == "it never ends"))
+    plan = site.state.plans[0]
+    assert (plan.ended, plan.or_later) == ({} if look == "it ends" else {"h0": UNSEEN}, False)
 
 
 def test_in_a_folder_that_nobody_has_named_one_from_before_the_plan_looks_like_one_from_after():

@@ -61,7 +61,7 @@ for step in job.steps(19):
 
 def test_a_twin_that_takes_over_lists_the_kept_steps(job, tmp_path):
     done = job(LISTS)
-    assert done.status == 0 and (tmp_path / "listed").exists() and len(done.plans()) == 1
+    assert done.status == 0 and (tmp_path / "listed").exists() and "full restart" not in done.output
 
 
 SHARES = """

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from firstfault.attribution.verdict import Finding, Trouble, Verdict
 from firstfault.job import hostlist
 from firstfault.job.topology import Topology
+from firstfault.job.view import UNSEEN
 from firstfault.observe.supply import Supply
 from firstfault.pool.standing import cleared_by
 from firstfault.records import ASKED_FOR, Closing, Escalation, Plan, Suspect, Trigger
@@ -364,7 +365,7 @@ class Planner:
         ended = {} if has_told else dict(self._view.ended)
         if self._job.elastic and reboots(self._state, verdicts):
             ended.update((h, below) for h, below in self._supply.ended.items() if below > lineage)
-        return ended
+        return ended | dict.fromkeys(self._supply.unseen(), UNSEEN)
 
     def _plan(
         self,
@@ -401,7 +402,7 @@ class Planner:
             parked=tuple(sorted(placement.parked)),
             moves=dict(sorted(placement.moves.items())),
             restore=self._supply.restore if escalation else None,
-            or_later=bool(ended),
+            or_later=any(ended.values()),
             ended=ended,
             finished=tuple(sorted(replicas.intersection(self._supply.finished))),
             incidents=tuple(answered),
