@@ -13,6 +13,7 @@ from firstfault.torch.checks import fused  # noqa: E402
 from firstfault.torch.checks.clipping import Change  # noqa: E402
 from firstfault.torch.checks.self_test import prove_kernels  # noqa: E402
 from firstfault.torch.checks.sketches import measure_and_hash  # noqa: E402
+from firstfault.torch.loop.apart import Aside  # noqa: E402
 from firstfault.torch.state import threads  # noqa: E402
 from firstfault.torch.transport import buckets  # noqa: E402
 from firstfault.torch.transport.averaging import Average, Averager, Offer, Place  # noqa: E402
@@ -263,3 +264,20 @@ def test_a_rank_with_no_twin_divides_each_element_once():
         parameter.grad = gradient
     Average(Offer(parameters, [], Change(), b"", {}, divisor=4), [], None, []).put_back()
     assert {v for each in parameters for v in each.grad.to_dense().flatten().tolist()} == {0.25}
+
+
+def test_lent_buckets_hold_earlier_rounds_and_are_summed_again(job):
+    job.plain_step()
+    job.plain_step()
+    for twin in job:
+        twin.begin()
+        twin.backward()
+    twin, earlier = job[0], Aside()
+    twin.twins.wait_for(twin.averager._buckets.last_call)
+    rooms, first = twin.averager.lend(int), [weight.grad.clone() for weight in twin.weights]
+    earlier.take(twin.weights, rooms)
+    torch.testing.assert_close([rooms[weight] for weight in twin.weights], first)
+    twin.backward(unused=range(1, LAYERS))
+    earlier.add_back()
+    torch.testing.assert_close([weight.grad for weight in twin.weights[1:]], first[1:])
+    job.reduce_and_check()

@@ -5,6 +5,7 @@ from typing import Any
 
 import torch
 
+from firstfault.torch.loop.apart import Rooms
 from firstfault.torch.loop.commit import CommitPoint
 from firstfault.torch.loop.inputs import Inputs, Repeat
 from firstfault.torch.loop.work import Round, Work, seed_for
@@ -85,7 +86,7 @@ class Attempt:
         point = self._point
         if point.dealer:
             rounds = point.dealer.rounds(batches) or [Round(())]
-            self.work = Work(rounds, seed, self._state, self._position, point.dealer.edits)
+            self.work = Work(rounds, seed, self._state, self._position, self._rooms)
             self.work.is_checked = is_checked or point.course.is_check_due(point.checkpoint_steps)
 
     def begin_passes(self) -> None:
@@ -100,10 +101,21 @@ class Attempt:
         self._position.count_afresh()
         self.begin_passes()
 
+    def _rooms(self) -> Rooms:
+        """Split rounds come in every step, and so do not go through host memory."""
+        rooms, dealer = self._point.averager.lend(self._state.settle), self._point.dealer
+        if dealer and dealer.splits_rounds:
+            return {each: room for each, room in rooms.items() if room.device == each.device}
+        return rooms
+
     def before_backward(self, parameter: torch.Tensor) -> None:
-        if self.work is not None and (dealer := self._point.dealer):
-            dealer.edits.before_backward(parameter, self.work.scope)
+        if self.work is not None:
+            self.work.before_backward(parameter)
 
     def after_backward(self, parameter: torch.Tensor) -> None:
-        if self.work is not None and (dealer := self._point.dealer):
-            dealer.edits.after_backward(parameter, self.work.scope)
+        if self.work is not None:
+            self.work.after_backward(parameter)
+
+    def after_hooks(self, parameter: torch.Tensor) -> None:
+        if self.work is not None:
+            self.work.after_hooks(parameter)

@@ -138,7 +138,7 @@ class Reports:
         change, dealer = self._probes.change(), point.dealer
         if dealer and attempt.work is not None:
             place = replace(place, batches=len(dealer.batches), weights=dict(attempt.work.counts))
-            place = replace(place, gives_buffers=dealer.has_the_first)
+            place = replace(place, gives_buffers=dealer.has_the_first, kept=attempt.work.kept)
             if not attempt.repeat:  # a witness has zeroed its gradients
                 check_is_unscaled(change)
         return Offer(
@@ -192,7 +192,7 @@ class Reports:
         if dealer and sum(each.batches for each in places.values()) != dealer.total:
             raise totals_differ()
         if dealer:
-            course.deals_homes = dealer.deals_homes
+            course.deals_homes, course.splits_rounds = dealer.deals_homes, dealer.splits_rounds
         used: dict[int, Any] = course.use(
             decided.members,
             decided.joined,
@@ -223,6 +223,8 @@ class Reports:
         drawn = {replica: each.randomness for replica, each in places.items() if each.randomness}
         update = Update(loop=course.loop, step=step.number, randomness=drawn, shared=step.shared)
         self._updates.reduced(self._state, average.offer.parameters, update, is_saved)
+        if attempt.work is not None:
+            attempt.work.add_carried(at for each in places.values() for at in each.kept)
         course.note_own({replica: reports[replica].own for replica in used})
         course.shared_in = course.shared_in | dict.fromkeys(step.shared, step.number)
         course.shared_last = course.shared_last | step.shared

@@ -20,6 +20,7 @@ from firstfault.torch.checks import checksums
 
 # Oldest first, each with whether its latest training pass was to average.
 _wrappers: WeakKeyDictionary[DistributedDataParallel, bool] = WeakKeyDictionary()
+_synced: WeakKeyDictionary[DistributedDataParallel, bool] = WeakKeyDictionary()  # any, likewise
 
 
 @cache
@@ -37,6 +38,17 @@ def _note_wrapper(parent: torch.nn.Module, *_: object) -> None:
 def _note_pass(wrapper: DistributedDataParallel, _: object) -> None:
     if torch.is_grad_enabled():
         _wrappers[wrapper] = wrapper.require_backward_grad_sync and wrapper.find_unused_parameters
+        _synced[wrapper] = wrapper.require_backward_grad_sync
+
+
+def is_averaging() -> bool:
+    """Whether any wrapper does, in the backward pass of its latest forward pass."""
+    return any(_synced.values())
+
+
+def holding_back() -> set[object]:
+    """Those whose latest pass was under `no_sync`."""
+    return {each for each, has_synced in _synced.items() if not has_synced}
 
 
 @torch.no_grad()  # type: ignore[untyped-decorator]

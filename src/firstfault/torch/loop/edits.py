@@ -1,0 +1,130 @@
+"""Whether a round of several batches gives what rounds of one batch would.
+
+It does if only backward passes change the gradients that its earlier batches have left. Whatever
+else does so is an *edit*. Nothing here asks what an edit is meant for: the step is run anew, and
+every round from then on has one batch. So a false alarm costs only time.
+"""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import torch
+
+from firstfault.torch import skeleton
+from firstfault.torch.checks import checksums
+from firstfault.torch.state import unsynced
+
+SAMPLED = 256  # elements of each gradient
+
+
+class _Mark(NamedTuple):
+    """A write through `.data`, or by a collective, shows only in the content."""
+
+    identity: int
+    version: int
+    content: checksums.Checksum
+
+
+class Edits:
+    """Of one round. Unless it `is_exact`, content is only sampled."""
+
+    def __init__(self, is_exact: bool) -> None:
+        self._is_exact, self._is_found = is_exact, False
+        self._marks: dict[torch.Tensor, _Mark | None] = {}
+        self._adding: set[torch.Tensor] = set()
+        self._averaging: set[torch.Tensor] = set()  # by DDP, until the backward pass ends
+        self._pairs: defaultdict[object, list[tuple[torch.Tensor, torch.Tensor]]] = defaultdict(
+            list
+        )
+        self._differences: list[torch.Tensor] = []
+
+    def watch(self, parameters: Sequence[torch.Tensor]) -> None:
+        """As each batch but the first begins."""
+        self._look_at_all()
+        for each in parameters:
+            # An optimizer's slice of a weight may have a slice of a buffer for its gradient.
+            is_its_own = each.grad is not None and (each.requires_grad or each.grad._base is None)
+            if is_its_own and each not in self._marks:
+                self._marks[each] = self._mark(each)
+
+    def before_backward(self, parameter: torch.Tensor) -> None:
+        if parameter in self._marks and parameter not in self._averaging:
+            self._look(parameter)
+            self._adding.add(parameter)
+
+    def after_backward(self, parameter: torch.Tensor) -> None:
+        """Before the script's own hooks."""
+        if parameter not in self._marks:
+            return
+        was, now = self._marks[parameter], self._mark(parameter)
+        # FSDP2 announces nothing before it adds, and then changes only the content.
+        if parameter not in self._adding and was and (now is None or was[:2] != now[:2]):
+            self._is_found = True
+        self._marks[parameter] = now
+        self._adding.discard(parameter)
+
+    def after_hooks(self, parameter: torch.Tensor) -> None:
+        """DDP's average is a part of the backward pass, and ends in a callback of the engine's."""
+        if parameter in self._marks and unsynced.is_averaging():
+            self._look(parameter)
+            if not self._averaging:
+                queue = torch.autograd.Variable._execution_engine.queue_callback
+                queue(lambda: queue(self._end_averaging))
+            self._averaging.add(parameter)
+
+    def are_found(self) -> bool:
+        """Once its last batch has ended. It waits for the device."""
+        self._look_at_all()
+        if self._is_found or not (found := self._differences):
+            return self._is_found
+        return bool(torch.stack([each.to(found[0].device) for each in found]).any())
+
+    def _end_averaging(self) -> None:
+        self._marks, self._averaging = {each: self._mark(each) for each in self._marks}, set()
+
+    def _look_at_all(self) -> None:
+        """Contents are compared all at once, and bit for bit. It waits for no device."""
+        for each in self._marks:
+            self._look(each)
+        while self._pairs:
+            some = self._pairs.popitem()[1]
+            was, now = (torch.cat(each).view(torch.uint8) for each in zip(*some, strict=True))
+            self._differences.append((was != now).any())
+
+    def _look(self, parameter: torch.Tensor) -> None:
+        was, now = self._marks[parameter], self._mark(parameter)
+        self._marks[parameter] = now
+        if not (was and now) or (was[:2] != now[:2] and not self._is_exact):
+            self._is_found = True
+        elif isinstance(was.content, bytes) or isinstance(now.content, bytes):
+            self._is_found |= was.content != now.content
+        elif (kind := _kind(was.content)) != _kind(now.content):
+            self._is_found = True
+        else:
+            self._pairs[kind[:2]].append((was.content, now.content))
+
+    def _mark(self, parameter: torch.Tensor) -> _Mark | None:
+        if (gradient := parameter.grad) is None:
+            return None
+        part = skeleton.local(gradient)
+        part = part.detach() if part.requires_grad else part
+        part = part._values() if part.is_sparse else part
+        content = _hash(part) if self._is_exact else _sample(part)
+        is_view = gradient._base is not None  # whose version rises with those of the other views
+        return _Mark(id(gradient), 0 if is_view else gradient._version, content)
+
+
+def _hash(part: torch.Tensor) -> checksums.Checksum:
+    (found,) = checksums.begin([part.contiguous()])
+    return found if isinstance(found, bytes) else found[None]
+
+
+def _sample(part: torch.Tensor) -> torch.Tensor:
+    """One operator, since each batch takes three of each gradient."""
+    stride = (length := part.numel()) // SAMPLED | 1
+    return torch.as_strided_copy(part.contiguous(), [-(-length // stride)], [stride])
+
+
+def _kind(content: torch.Tensor) -> tuple[torch.device, torch.dtype, int]:
+    return content.device, content.dtype, content.numel()
