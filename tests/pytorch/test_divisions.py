@@ -20,7 +20,7 @@ from firstfault.torch.refusal import RefusalError  # noqa: E402
 from firstfault.torch.state.tracked import State  # noqa: E402
 
 N, STEPS = 6, 4
-POSITION = SimpleNamespace(operations=int, count_afresh=int)
+POSITION = SimpleNamespace(operations=int, count_afresh=int, begin_batches=int)
 
 
 def each(change):

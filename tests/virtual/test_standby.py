@@ -14,8 +14,9 @@ from firstfault.sim.fuzz.trial import trial
 from firstfault.sim.history import Applied
 from firstfault.sim.rank import batches, costs
 from firstfault.sim.rank.batches import Batches
+from firstfault.sim.rank.trainer import Trainer
 from firstfault.sim.virtual.run import run
-from tests.policy.real_timings import play
+from tests.policy.real_timings import TIMING, play
 from tests.virtual.scenes import fault, outcome_of, scene
 
 JOB = {"tp": 1, "pp": 2, "dp": 4, "spares": 4}
@@ -186,6 +187,17 @@ def test_a_slow_shadow_holds_up_at_most_one_step():
 SHADOW = {"job": JOB | {"pp": 1, "standby": 1}, "timing": {"step_s": 4.0, "resync_s": 10.0}}
 
 
+def test_one_that_hangs_in_its_update_holds_up_a_step_no_longer(monkeypatch):
+    def apply(trainer, step, *rest, plain=Trainer._apply):
+        trainer._process.device_dead |= (trainer._worker.replica, step) == (4, 6)
+        return plain(trainer, step, *rest)
+
+    monkeypatch.setattr(Trainer, "_apply", apply)
+    timing = TIMING | {"step_s": 6.0, "pass_s": 6.0}
+    outcome = outcome_of(scene(duration_s=70, job=SHADOW["job"], timing=timing))
+    assert outcome.steps_at_s[-1] > 60 and 6.5 < max(lengths_s(outcome)) < 6 + 3
+
+
 def test_it_is_named_for_its_trials_and_swapped_while_nobody_waits():
     job = play(fault("straggler", "spare0", at_s=13.0), duration_s=100, **SHADOW)
     assert job.answers == [("attributed", "spare0")] and job.plans == [("partial", 4)]
@@ -281,7 +293,7 @@ def test_and_a_standby_that_never_takes_a_seat(monkeypatch):
 
 def test_and_a_slow_replica_that_is_dropped_as_a_shadow_though_it_has_a_seat(monkeypatch):
     monkeypatch.setattr(Shadows, "_unseated", lambda _: {1})
-    monkeypatch.setattr(Shadows, "_shadowing", lambda self, of: list(self._heard.parts_of(of)))
+    monkeypatch.setattr(Shadows, "_shadowing", lambda it, of, **_: list(it._heard.parts_of(of)))
     with pytest.raises(AssertionError, match=r"replica 1 sat out .* though it had not stopped"):
         play(fault("straggler", "h1", at_s=13.0), duration_s=40, **SHADOW)
 

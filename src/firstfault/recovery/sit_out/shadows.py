@@ -84,12 +84,16 @@ class Shadows:
         told = (beat.standing_by for beat in map(beats.get, hosts) if beat)
         return set(members).intersection(replica for each in told for replica in each)
 
-    def _shadowing(self, replica: int) -> list[Part]:
-        """Its parts, if each is known to be in the job's step, with nothing else to do in it."""
+    def _shadowing(self, replica: int, may_update: bool = False) -> list[Part]:
+        """Its parts, if each is known to be in the job's step, with nothing else to do in it.
+
+        With `may_update`, it may still be in the update of the step before.
+        """
         parts, since = list(self._heard.parts_of(replica)), self._state.replicas.since(replica)
         is_whole = len(parts) == len(self._state.topology.places_of(replica))
         duties = (part.duty for part in parts)
-        shadows = all(d.shadows and d.view >= since and d.step == self._roster.step for d in duties)
+        steps = self._roster.step, self._roster.step - may_update
+        shadows = all(d.shadows and d.view >= since and d.step in steps for d in duties)
         return parts if is_whole and shadows else []
 
     def _twins(self, part: Part, less: set[int]) -> Iterator[Part | None]:
@@ -111,7 +115,7 @@ class Shadows:
         self, replica: int, unseated: set[int], limits: Limits, now_s: float
     ) -> Part | None:
         roster = self._roster
-        for part in self._shadowing(replica):
+        for part in self._shadowing(replica, may_update=True):
             duty = part.duty
             if duty.waits_across or duty.declared or roster.may_be_backlog(part.host, now_s):
                 continue

@@ -78,7 +78,7 @@ class Updates:
         is_same_step &= then.members in (0, now.members)
         if not (is_same_step and now.mean and _apart(then.mean, now.mean) <= ALIKE):
             self._conclude(f"the update of step {now.step} is unchecked, since its mean is another")
-        elif _apart(then.change, now.change) > self._limit(then, now):
+        elif _changes_apart(then, now) > self._limit(then, now):
             self._differs(f"step {now.step} moves the weights otherwise")
 
     def at_top(self, state: State) -> None:
@@ -141,6 +141,20 @@ def distance(one: np.ndarray, other: np.ndarray) -> float:
 
 def _apart(one: bytes, other: bytes) -> float:
     return distance(np.frombuffer(one), np.frombuffer(other))
+
+
+def _changes_apart(then: Update, now: Update) -> float:
+    """Less the elements that are furthest apart, for each of the mean that is mostly rounding.
+
+    Such is the gradient of a bias before BatchNorm. It adds nothing to the means' distance.
+    """
+    was, has, one, other = map(np.frombuffer, (then.mean, now.mean, then.change, now.change))
+    rounded = np.count_nonzero(abs(was - has) > LEAST_APART * abs(was))
+    if one.shape != other.shape or not rounded:
+        return distance(one, other)
+    excused = rounded * -(-len(one) // len(was))  # a weight may have a master copy
+    kept = np.argsort(abs(one - other))[: max(len(one) - excused, 0)]
+    return distance(one[kept], other[kept])
 
 
 def _settings(optimizers: Sequence[torch.optim.Optimizer]) -> Mapping[str, float]:

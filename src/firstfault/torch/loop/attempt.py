@@ -91,7 +91,7 @@ class Attempt:
 
     def begin_passes(self) -> None:
         if self.work is not None and (dealer := self._point.dealer):
-            self._position.begin_passes(len(self.work.ahead) / dealer.usual_share)
+            self._position.begin_passes(dealer.load_of(len(self.work.ahead)))
         else:
             self._position.begin_passes()
 

@@ -154,6 +154,7 @@ class Reports:
             may_skip=not step.ended and bool(state.optimizers),
             sums=state.sums,
             divisor=dealer.total if dealer else 0,
+            lacking=() if attempt.work is None else attempt.work.lacking,
         )
 
     def _is_data_in_doubt(self, step: Step, attempt: Attempt) -> bool:
@@ -225,6 +226,11 @@ class Reports:
         self._updates.reduced(self._state, average.offer.parameters, update, is_saved)
         if attempt.work is not None:
             attempt.work.add_carried(at for each in places.values() for at in each.kept)
+            for batch in attempt.work.left_out:
+                self._runtime.say(
+                    f"batch {batch} of step {step.number} gives a gradient that is not finite on "
+                    "a second host too, so it is the data's"
+                )
         course.note_own({replica: reports[replica].own for replica in used})
         course.shared_in = course.shared_in | dict.fromkeys(step.shared, step.number)
         course.shared_last = course.shared_last | step.shared
