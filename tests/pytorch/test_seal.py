@@ -98,7 +98,72 @@ TRAINER = """
         {}
     trainer = Trainer()
 """
+SCHEDULE = """
+    class Schedule:
+        def __init__(self, trainer): self.trainer, self.n = trainer, 0
+        def state_dict(self): return {}
+        def load_state_dict(self, state): {}
+    class Trainer:
+        def refresh(self): self.cache = None
+    (trainer := Trainer()).ema = torch.zeros(4, 8)
+    shared = [Schedule(trainer)]
+"""
 CHANGES = {
+    "a clone": ("ema = model.weight.clone()", "ema.data.lerp_(w, 0.1)", "ema"),
+    "a clone that is replaced": ("best = model.weight.clone()", "best = w + best.detach()", "best"),
+    "an output that is added to": ("y = model(torch.ones(8))", "y.detach().add_(w[:, 0])", "y"),
+    "a sum of outputs": ("y = model(torch.ones(8))", "y = y + model(torch.ones(8))", "y"),
+    "beside an activation": (
+        "kept = [model(torch.ones(8)), torch.zeros(8)]",
+        "kept[1] += w[0]",
+        "kept",
+    ),
+    "under a loop's variable": (
+        "class Average: pass\nfor each in (averages := [Average()]): each.w = torch.zeros(8)",
+        "averages[0].w += w[0]; each = averages[0]",
+        "averages.w",
+    ),
+    "behind a tracked object": (
+        SCHEDULE.format("{'n': self.n}", "self.n = state['n']"),
+        "trainer.ema += w",
+        "trainer.ema",
+    ),
+    "a namesake of what that saves": (
+        SCHEDULE.format("[self.n]", "self.n = state[0]").replace("self.n", "self.ema"),
+        "trainer.ema += w",
+        "trainer.ema",
+    ),
+    "behind one that saves all else": (
+        SCHEDULE.format(
+            "{k: v for k, v in vars(self).items() if k != 'trainer'}", "vars(self).update(state)"
+        ),
+        "trainer.ema += w",
+        "trainer.ema",
+    ),
+    "beside what on_load renews": (
+        SCHEDULE.format("{}", "pass") + "    on_load = lambda: trainer.refresh()",
+        "trainer.ema += w",
+        "trainer.ema",
+    ),
+    "beside a module's extra state": (
+        "class Noted(torch.nn.Module):\n  def get_extra_state(self): return 0\n"
+        "shared = [noted := Noted()]; noted.bank = torch.zeros(8)",
+        "noted.bank += w[0]",
+        "noted.bank",
+    ),
+    "in an optimizer's hook": (
+        "def make(total): return lambda *_: on and total.add_(model.weight.data)\n"
+        "on = False; optimizer.register_step_post_hook(make(torch.zeros(4, 8)))",
+        "on = True",
+        "<hooks>.total",
+    ),
+    "in a module's hook": (
+        "class Mean:\n  def __call__(self, _, x, y): self.y += on * y.detach()\n"
+        "def hook(): (mean := Mean()).y = torch.zeros(4); return mean\n"
+        "on = 0; model.register_forward_hook(hook())",
+        "on = 1",
+        "<hooks>.y",
+    ),
     "an average": ("ema = model.weight.detach().clone()", "ema.lerp_(w, 1e-3)", "ema"),
     "through .data": ("ema = model.weight.detach().clone()", "ema.data.lerp_(w, 0.1)", "ema"),
     "made anew": ("ema = None", "ema = w.clone() if ema is None else (ema + w) / 2", "ema"),
@@ -163,6 +228,12 @@ def test_a_later_one_is_told_once_and_a_new_process_that_lacks_it_is_refused(kin
     Process(*script, course=first.saved(), ignore=[name])
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="`.data` moves no version")
+def test_a_change_between_a_large_tensors_samples_is_seen():
+    with pytest.raises(RefusalError, match="`bank`"):
+        Process("bank = torch.zeros(10**5, 8)", "bank.data[n + 1] = w[0]")
+
+
 def test_an_average_that_moves_little_more_than_it_rounds_is_refused_or_told():
     script = "ema = model.weight.detach().clone()", "ema.mul_(0.9999).add_(w, alpha=0.0001)"
     with pytest.raises(RefusalError, match="`ema`"):
@@ -217,6 +288,40 @@ SOUND = {
     "a new attribute": (TRAINER.format("pass"), "trainer.latest = w.clone()"),
     "a buffer that is cleared": ("work = torch.zeros(8)", "work += w[0]; work.zero_()"),
     "an activation": ("y = model(torch.ones(8))", "y = model(torch.ones(8))"),
+    "one in an attribute, which an evaluation also leaves": (
+        "model.out = model(torch.ones(8))",
+        "model.out = model(torch.ones(8)) if n % 3 else model(torch.ones(8)).detach()",
+    ),
+    "those of a hook": (
+        "outs = {}; model.register_forward_hook(lambda _, x, y: outs.update(y=y, twice=2 * y))\n"
+        "model(torch.ones(8))",
+        "",
+    ),
+    "what a tracked object saves of another": (
+        SCHEDULE.format("[self.trainer.ema.clone()]", "self.trainer.ema.copy_(state[0])"),
+        "trainer.ema = trainer.ema + w",
+    ),
+    "what it saves through its methods and variables": (
+        """
+        class Average:
+            def packed(self): return [each.clone() for each in self.parts], rest
+            def state_dict(self): return {"all": self.packed()}
+            def load_state_dict(self, state): global rest; self.parts, rest = state["all"]
+        shared = [average := Average()]
+        average.parts, rest = [torch.zeros(8)], None
+        """,
+        "average.parts[0] += w[0]; rest = w.clone() if rest is None else rest + w",
+    ),
+    "all that it holds": (
+        "class Sums:\n  def state_dict(self): return vars(self)\n"
+        "  def load_state_dict(self, state): vars(self).update(state)\n"
+        "shared = [sums := Sums()]; sums.w = torch.zeros(8)",
+        "sums.w = sums.w + w[0]",
+    ),
+    "what a method renews on each load": (
+        SCHEDULE.format("{}", "pass") + "    trainer.cache, on_load = None, trainer.refresh",
+        "trainer.cache = w.clone()",
+    ),
     "what on_load renews": (
         "half = model.weight.detach().half()\non_load = lambda: half.copy_(model.weight.data)",
         "on_load()",

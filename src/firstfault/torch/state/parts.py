@@ -12,7 +12,7 @@ import random
 import sys
 import sysconfig
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from copy import copy
 from enum import Enum
 from functools import cache, partial
@@ -44,6 +44,15 @@ _OVER_A_TUPLE: Any = type(iter(()))
 _STATE = Dataset, Sampler, DataLoader, SimpleNamespace
 _REGISTERED = "_modules", "_parameters", "_buffers"
 _OF_ANY_MODULE = vars(torch.nn.Module()).keys() - {*_REGISTERED}
+OPTIMIZERS_HOOKS = "_optimizer_step_pre_hooks", "_optimizer_step_post_hooks"
+_HOOKS: tuple[str, ...] = (
+    "_forward_hooks",
+    "_forward_pre_hooks",
+    "_backward_hooks",
+    "_backward_pre_hooks",
+)
+_HOOKS += OPTIMIZERS_HOOKS
+_HOOKS_OF_A_TENSOR = "_backward_hooks", "_post_accumulate_grad_hooks"
 _home = ""  # the folder of the script's package, if that is installed like a library
 
 
@@ -135,15 +144,30 @@ def _libraries() -> tuple[str, ...]:
     return "<frozen", *(f"{Path(each)}/" for each in (sysconfig.get_path("stdlib"), *installed))
 
 
-def words_in(function: object, depth: int = 2) -> set[str]:
-    """The variables and attributes that a function of the script's names, or one that it calls."""
-    function = getattr(function, "__func__", getattr(function, "func", function))
-    if type(function) is not FunctionType or not is_the_scripts(function.__code__.co_filename):
-        return set()
-    words = {*function.__code__.co_names, *function.__code__.co_freevars} - {"self"}
-    called = [*map(function.__globals__.get, words), *(each for _, each in parts_of(function))]
-    callees = (each for each in called if depth and type(each) is FunctionType)
-    return words.union(*(words_in(each, depth - 1) for each in callees))
+def named_by(function: FunctionType) -> dict[str, object]:
+    """The variables that a function reads or sets outside itself."""
+    names = function.__globals__
+    stored = {name: names.get(name) for name in _globals_in(function.__code__, "STORE_GLOBAL")}
+    return stored | {name: value() for name, value in read_by(function).items()}
+
+
+def hooks_of(holders: Iterable[object]) -> list[object]:
+    """The script's, on those modules, optimizers and parameters. No variable need lead to them."""
+    found: list[Any] = []
+    for each in holders:
+        is_tensor = isinstance(each, torch.Tensor)
+        for name in _HOOKS_OF_A_TENSOR if is_tensor else _HOOKS:
+            if table := getattr(each, name, None) if is_tensor else vars(each).get(name):
+                found += table.values()
+    return list({id(each): each for each in found if _is_the_scripts_hook(each)}.values())
+
+
+def _is_the_scripts_hook(hook: Any) -> bool:
+    function = hook.func if type(hook) is partial else hook
+    function = function.__func__ if type(function) is MethodType else function
+    if type(function) is FunctionType:
+        return is_the_scripts(function.__code__.co_filename)
+    return is_its_class(type(function))
 
 
 def read_by(function: FunctionType) -> dict[str, Callable[[], object]]:
@@ -158,11 +182,10 @@ def read_by(function: FunctionType) -> dict[str, Callable[[], object]]:
 
 
 @cache
-def _globals_in(code: CodeType) -> list[str]:
-    inner = (
-        name for each in code.co_consts if type(each) is CodeType for name in _globals_in(each)
-    )
-    return [*(s.argval for s in dis.get_instructions(code) if s.opname == "LOAD_GLOBAL"), *inner]
+def _globals_in(code: CodeType, how: str = "LOAD_GLOBAL") -> list[str]:
+    codes = (each for each in code.co_consts if type(each) is CodeType)
+    inner = (name for each in codes for name in _globals_in(each, how))
+    return [*(s.argval for s in dis.get_instructions(code) if s.opname == how), *inner]
 
 
 # Its objects.
