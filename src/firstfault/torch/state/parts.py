@@ -167,7 +167,8 @@ def _is_the_scripts_hook(hook: Any) -> bool:
     function = function.__func__ if type(function) is MethodType else function
     if type(function) is FunctionType:
         return is_the_scripts(function.__code__.co_filename)
-    return is_its_class(type(function))
+    kind: Any = type(function)
+    return is_its_class(kind)
 
 
 def read_by(function: FunctionType) -> dict[str, Callable[[], object]]:

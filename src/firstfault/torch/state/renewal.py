@@ -101,7 +101,7 @@ class Renewal:
 
     def _is_entered(self, value: object) -> bool:
         """Whether the code renews only those of its attributes that it names."""
-        kind = type(value)
+        kind: Any = type(value)
         is_plain = kind_of(value) is Kind.OBJECT and parts.is_its_class(kind)
         return id(value) in self._modules or (is_plain and kind not in self._safe)
 
