@@ -17,6 +17,7 @@ import torch
 from firstfault.torch import Counts
 from firstfault.torch.loop.course import Course
 from firstfault.torch.loop.resumed_step import ResumedStep
+from firstfault.torch.loop.start import _batches_then
 from firstfault.torch.loop.totals import Totals
 from firstfault.torch.refusal import RefusalError
 from firstfault.torch.state import digests
@@ -70,6 +71,13 @@ def test_a_step_that_the_script_tracks_has_the_digest_of_its_copy():
 def test_the_step_that_a_rerun_reads_before_a_lone_loop_can_be_exported():
     torch.save({"step": ResumedStep(50)}, file := io.BytesIO())
     assert torch.load(io.BytesIO(file.getvalue())) == {"step": 50}
+
+
+def test_a_total_from_step_and_batches_is_the_same_after_an_upgrade():
+    """Before format 6, both were read as they were at the checkpoint."""
+    saved = Course(step=65, batches=130, replicas=2, counted_from=50, format=5)
+    assert saved.counted_from + (200 - _batches_then(saved)) // 2 == 65 + (200 - 130) // 2
+    assert _batches_then(Course(step=65, batches=120, counted_from=50, batches_then=99)) == 99
 
 
 def entered(top, lines, items="[10, 10, 20]", wrapper="{}", check=None, ignored=()):

@@ -331,9 +331,18 @@ def test_a_rerun_from_an_epochs_end_can_print_that_epochs_mean_loss(job):
     assert [job(MEAN, epochs, hosts=1, flags=["--max-restarts=0"]).status for epochs in (1, 2)] == [0, 0]  # fmt: skip
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no checkpoint has that change")
 def test_a_rerun_can_print_an_epochs_mean_loss_before_it_changes_the_state(job):
-    text = MEAN + "        optimizer.param_groups[0]['lr'] /= 2"
+    text = (
+        MEAN + "        group = optimizer.param_groups[0]; group['lr'] /= 2; note(rate=group['lr'])"
+    )
+    assert job(text, 1, hosts=1).status == 0
+    done = job(text, 2, hosts=1)
+    assert (done.status, done.notes[-1]["rate"]) == (0, 0.01 / 4)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no checkpoint has that change")
+def test_a_rerun_can_print_an_epochs_mean_loss_before_it_changes_a_tensor(job):
+    text = MEAN + "        model.bias.data /= 2"
     assert [job(text, epochs, hosts=1).status for epochs in (1, 2)] == [0, 0]
 
 

@@ -58,7 +58,7 @@ LIST_EVERY_S = 5.0  # an operator may delete an earlier run's checkpoints at any
 
 DIGESTS = "next-digest-a", "next-digest-b"  # two twins' of a checkpoint's state
 UPDATE = "next-update"  # the name of a checkpoint's record of that
-IDLE_LINES = "next-idle"  # says that the rest of its phase has run, and changed nothing
+IDLE_LINES = "next-idle"  # the rest of its phase has run, and changed only these plain values
 LINES = "next-lines"  # says that it has run, and is empty unless it changed a `state_dict`
 
 

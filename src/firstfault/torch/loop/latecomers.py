@@ -7,7 +7,7 @@ is no fault of a host, and would happen again. So the process makes way for one 
 - A replacement starts again once the job is in its next loop, or ends with the script. From then
   on, twins wait for a replica that is away before a loop's last steps, and not only after them.
 - A restarted job starts again from the checkpoint before that loop's end.
-- A rerun starts again, and leaves that phase out, if the earlier run's lines there changed nothing.
+- A rerun starts again, and leaves that phase out, if its last lines changed only plain values.
 """
 
 import os

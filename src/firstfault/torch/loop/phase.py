@@ -17,7 +17,7 @@ from firstfault.torch.loop.commit import CommitPoint
 from firstfault.torch.loop.course import Position, name_of
 from firstfault.torch.loop.life import Opening
 from firstfault.torch.loop.start import Start
-from firstfault.torch.state import digests
+from firstfault.torch.state import digests, plain_values, snapshot
 
 
 class Phase:
@@ -133,25 +133,31 @@ class Phase:
             self._at_end = self._digest_of_all() if course.ending == "total" else b""
 
     def close(self, ends_the_phases: bool = False) -> None:
-        """A rerun can do without lines that have changed nothing, unless they leave the phases."""
+        """A rerun can do without lines that change only plain values, and stay in the phases."""
         step, before, state = self._point.course.step, self._at_end, self._state_at_end
         notes = self.on_close
         self.forget_end()
         for note in notes:
             note()
+        has_changed = bool(state) and state != self.digest()
         if before and not ends_the_phases and before == self._digest_of_all():
-            self._checkpoints.note_lines(step, IDLE_LINES)
+            values = plain_values.encode(self._point.state) if has_changed else b""
+            if values is not None:
+                self._checkpoints.note_lines(step, IDLE_LINES, values)
         if state:
-            self._checkpoints.note_lines(step, LINES, b"changes" * (state != self.digest()))
+            self._checkpoints.note_lines(step, LINES, b"changes" * has_changed)
 
     def forget_end(self) -> None:
         self._at_end = self._state_at_end = b""
         self.on_close = []
 
     def _digest_of_all(self) -> bytes:
+        """Less the tracked objects' plain values."""
         point = self._point
         with point.whole_state():
-            return digests.of_tree([point.state.for_a_twin(), point.metrics, point.is_to_stop])
+            tree = point.state.tree()
+            held = point.state.for_a_twin() | {k: snapshot.dense(v) for k, v in tree.items()}
+            return digests.of_tree([held, point.metrics, point.is_to_stop])
 
     def _versions_now(self) -> list[int]:
         return [each._version for each in self._point.state.parameters()]
