@@ -5,7 +5,7 @@ import pytest
 from firstfault import records
 from firstfault.coordinator.decider import drafting
 from firstfault.ledger.messages import Accept, Accepted, Prepare
-from firstfault.recovery.requests import Refused
+from firstfault.recovery.refusals import Refused, refusal_id
 from tests.ledger.test_coordinator_core import Site
 
 
@@ -73,3 +73,14 @@ def test_a_request_that_timed_out_before_any_vote_is_withdrawn():
     site.lost = ()
     site.run(3)
     assert site.records("c0") == ["Begin"]
+
+
+@pytest.mark.parametrize("has_learned", [False, True])
+def test_a_late_copy_of_a_request_that_another_coordinator_has_refused_is_refused(has_learned):
+    site = SlowSite()
+    away = site.cores["c0"] if has_learned else site.cores.pop("c0")
+    site.call("c1", "request", records.Note("refused", "why"), refusal_id("it"), "")
+    site.run(3)
+    site.cores["c0"] = away
+    assert isinstance(site.ask(5), Refused)
+    assert site.records("c1") == ["Begin", "Note"]

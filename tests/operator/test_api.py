@@ -23,6 +23,7 @@ from firstfault.coordinator.local import NoQuorum, Refused
 from firstfault.evidence.batch import unseal
 from firstfault.job.spec import CAUTIOUS_TIMING, NO_TIMER_S
 from firstfault.ledger.status import Standing
+from firstfault.recovery.refusals import refusal_id
 from firstfault.report.models import STALE_HEADER, EventQuery, Posted
 from firstfault.report.status import unrepaired
 from firstfault.store.segments import Segments
@@ -345,6 +346,25 @@ def test_a_coordinator_that_is_behind_refuses_nothing(http, ledger, then, code):
 
     ledger.request, ledger.barrier = request, barrier
     assert http.post("/v1/actions/release", json={"hosts": ["spare0"]}).status_code == code
+
+
+@pytest.mark.parametrize(("is_overtaken", "code"), [(False, 409), (True, 200)])
+def test_a_refusal_is_told_only_once_it_is_recorded_before_any_other_try(
+    http, ledger, is_overtaken, code
+):
+    accept = ledger.request
+
+    async def request(asked, *arguments):
+        if not isinstance(asked, records.Note):
+            raise Refused("neither set aside nor struck: h0")
+        if is_overtaken:
+            ledger.add(records.Release(("h0",)), request_id="release/r")
+        return await accept(asked, *arguments)
+
+    ledger.request = request
+    answer = http.post("/v1/actions/release", json={"hosts": ["h0"], "request_id": "r"})
+    assert answer.status_code == code
+    assert records.decode(ledger.values[-1]).request_id == refusal_id("release/r")
 
 
 async def unconfirmed(timeout_s):

@@ -14,7 +14,7 @@ from firstfault import records
 from firstfault.effects import Now
 from firstfault.ledger.core import Ledger
 from firstfault.records import Coordinators, Entry
-from firstfault.recovery.requests import Refused
+from firstfault.recovery.refusals import Refused, require_unrefused
 from firstfault.wire.members import MAX_COORDINATORS, Location, Members
 
 PATIENCE_S = 5.0  # for the last change, or a restart, to be copied
@@ -60,6 +60,7 @@ class Membership:
                 continue
             try:
                 members = self._after(change)
+                require_unrefused(request_id, recorded)
                 if not (why := self._why_wait(change, members, now)):
                     record = replace(change, members=members)
                     return records.encode(replace(wish.entry, record=record, wall_ns=now.wall_ns))

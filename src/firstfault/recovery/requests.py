@@ -15,15 +15,14 @@ from firstfault.recovery.ending import stopped
 from firstfault.recovery.evictions import is_worth_a_wait, waiting_hosts, would_go_unheard
 from firstfault.recovery.moves import go_in_turn
 from firstfault.recovery.planner import Planner
+from firstfault.recovery.refusals import Refused
 from firstfault.recovery.retries import Hold
 from firstfault.recovery.state import JobState
 from firstfault.recovery.upkeep import Upkeep
 
+__all__ = ["Refused", "resolve"]
+
 _T = TypeVar("_T")
-
-
-class Refused(Exception):
-    """A request that changes nothing, with the reason for the operator."""
 
 
 def resolve(

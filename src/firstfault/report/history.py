@@ -17,6 +17,7 @@ from firstfault.evidence.events import Event
 from firstfault.job.topology import Topology
 from firstfault.job.view import View
 from firstfault.records import Aside, Entry
+from firstfault.recovery import refusals
 from firstfault.recovery.packed import PackedList, PageStore
 from firstfault.recovery.sanctions import may_be_cleared
 from firstfault.recovery.state import JobState
@@ -202,7 +203,7 @@ class History:
         self._note_quarantines(aside, slot, entry.wall_ns)
         self._note_alarms(slot, entry)
         routine = isinstance(record, records.Checkpointed | records.Finished) or (
-            isinstance(record, records.Note) and record.topic == "pace"
+            isinstance(record, records.Note) and record.topic in ("pace", refusals.TOPIC)
         )
         kind = type(record).__name__.lower()
         text = entries.describe(entry, len(state.incidents))

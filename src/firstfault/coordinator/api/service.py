@@ -31,7 +31,7 @@ from firstfault.coordinator.local import LocalClient, NoQuorum, Refused
 from firstfault.evidence.events import Event
 from firstfault.job import hostlist
 from firstfault.job.spec import Job
-from firstfault.recovery import rollbacks
+from firstfault.recovery import refusals, rollbacks
 from firstfault.recovery.state import JobState
 from firstfault.report.models import (
     Action,
@@ -249,10 +249,24 @@ class Service:
                 slot = await ask()
             except Refused:  # it stands only if this coordinator was not behind
                 await self._be_current()
-                slot = await ask()
+                try:
+                    slot = await ask()
+                except Refused as refusal:
+                    slot = await self._settle(request_id, refusal)
         await self._reach(slot + 1)
         await self._look()  # so that the caller's next read shows what it did
         return slot
+
+    async def _settle(self, request_id: str, refusal: Refused) -> int:
+        """Raises the refusal once it is recorded, unless another try has been recorded first."""
+        if not self.state.slot:  # a first entry would begin a ledger, over disks yet to be restored
+            raise refusal
+        note = records.Note(refusals.TOPIC, f"{request_id.partition('/')[0]}: {refusal}")
+        its_id = refusals.refusal_id(request_id)
+        await self._reach(await self.local.request(note, its_id, "", REQUEST_TIMEOUT_S) + 1)
+        if request_id not in self.state.requests:
+            raise refusal
+        return self.state.requests[request_id]
 
     async def recover(self, action: Action) -> Status:
         """Returns once the coordinators decide again."""

@@ -20,10 +20,12 @@ class Errand(NamedTuple):
     change: Change
     request: records.Request
     fields: dict[str, object]  # the same, for the API
+    refusals: int = 0  # an id that has been refused stays so
 
     @property
     def request_id(self) -> str:
-        return f"{self.change.fault}-{self.change.stage}"
+        first = f"{self.change.fault}-{self.change.stage}"
+        return f"{first}-{self.refusals}" if self.refusals else first
 
     @property
     def recorded_as(self) -> str:
@@ -62,5 +64,7 @@ class Operator:
 
     def refused(self, errand: Errand) -> None:
         """Only an eviction is tried again, for as long as its maintenance lasts."""
-        if any(each.verb != "evict" for each in self._errands[errand.change.fault]):
-            self._errands[errand.change.fault].clear()
+        errands = self._errands[errand.change.fault]
+        if any(each.verb != "evict" for each in errands):
+            errands.clear()
+        errands[:] = [each._replace(refusals=each.refusals + 1) for each in errands]
