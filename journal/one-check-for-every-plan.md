@@ -18,9 +18,10 @@ The save before a verdict's plan is still asked for by `Incidents`, since it als
 |---|---|
 | Veto a coordinator that misses half of the job | The prototype. It passed the three cases, but one missed host of a side is enough to blame its neighbour, and two coordinators that miss different halves veto each other |
 | Veto one that misses any host, for a limited time | The false verdicts of the cases stay drafted for minutes, so they would only come later |
-| Veto one that misses any host, unless enough peers to make a majority miss as many | Chosen. In any majority, the one that hears best passes, with no timer |
+| Veto one that misses any host, unless enough peers to make a majority miss as many | Built first, as it needs no new word. But a peer that is behind, or hears nobody, tells of no silence and so looks perfect. With two peers 12 s behind, the one that kept up could not name a dead host, and `test_behind.py` failed. It made the very mistake that it was to mend |
+| Veto one only on the word of a peer that is up to date, hears a host that it misses, and misses fewer | Chosen. The one that hears best always passes, with no timer. It adds one field between coordinators, so frames have version 7 |
 
-Verdicts on a record, or on a stuck host that the coordinator hears, always pass. One gap is known by reading. A peer that hears nobody reports no silences, so it looks perfect. If it is the only live peer, a coordinator that misses one host gives no verdict on a cut or on a stuck job until either hears again.
+Verdicts on a record, or on a stuck host that the coordinator hears, always pass.
 
 ## The queue
 

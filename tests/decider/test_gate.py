@@ -19,14 +19,15 @@ def check(site, record):
     return site._decider._drafter._gate.check(record, 0.0, site._now())
 
 
-def missing(hosts, peer_misses=()):
+def missing(hosts, peer_misses=(), hears_more=True):
     """This coordinator alone misses these hosts."""
     site = Site.training(pp=1)
     site._decider.set_coordinators(THREE)
     for host in hosts:
         site.lose_agent(host)
+    word = Unheard(dict.fromkeys(peer_misses, 9.0), hears_more=hears_more)
     for _ in range(40):
-        site._decider.on_unheard("c1", Unheard(dict.fromkeys(peer_misses, 9.0)), site._now())
+        site._decider.on_unheard("c1", word, site._now())
         site.wait(0.1)
     return site
 
@@ -47,9 +48,25 @@ def test_it_still_rules_on_what_hosts_have_told_it(found):
 
 
 @pytest.mark.parametrize(("peer_misses", "rules"), [(["h3"], False), (["h3", "h4"], True)])
-def test_if_a_majority_each_miss_some_the_one_that_hears_best_rules(peer_misses, rules):
+def test_if_each_misses_some_the_one_that_hears_best_rules(peer_misses, rules):
     site = missing(["h0", "h1"], peer_misses)
     assert (check(site, ruling(STUCK)) == ruling(STUCK)) == rules
+
+
+def test_it_leaves_nothing_to_a_peer_that_only_tells_of_no_silence():
+    assert check(missing(["h0"], hears_more=False), ruling(STUCK)) == ruling(STUCK)
+
+
+@pytest.mark.parametrize("trouble", ["", "behind", "deaf"])
+def test_a_peer_says_that_it_hears_more_only_if_it_is_up_to_date(trouble):
+    site = Site.training(pp=1)
+    roster = site._decider._roster
+    if trouble == "behind":
+        site._decider.has_read_to = lambda _: None
+    site._hosts = [] if trouble == "deaf" else site._hosts
+    site.wait(5)
+    roster.hear_peer("c1", Unheard({"h0": 4.0}), site._now_s)
+    assert roster.word_for_peers({}, site.state, site._now_s).hears_more == (not trouble)
 
 
 def test_it_rules_again_once_the_hosts_have_had_time_to_tell_it_all():
@@ -89,6 +106,17 @@ def test_a_posted_record_replaces_no_live_replica_while_no_agent_can_hear_of_it(
     site._hosts = hosts
     site.wait(5)
     assert [plan.replicas for plan in site.state.plans] == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, reason="the plan goes with its verdict, and no agent hears of it")
+def test_nor_does_one_that_comes_just_before_they_are_cut_off():
+    site = Site.training(pp=1)
+    site.post("h1")
+    site._now_s += 0.001
+    site._decider.on_heartbeat("h0", site._beat("h0"), site._now())
+    site._hosts = []
+    site.wait(20)
+    assert not site.state.plans
 
 
 def test_while_agents_are_heard_a_posted_records_plan_comes_with_its_verdict():

@@ -1,8 +1,8 @@
 """What one coordinator has not heard is no evidence.
 
-One that misses holders which the others hear proposes only what hosts have told it themselves. It
-leaves to its peers whatever it would conclude from a missing report. That is unless enough of them
-to make a majority with it miss as many, so in any majority the one that hears best decides.
+One that misses holders which another hears proposes only what hosts have told it themselves. It
+leaves to its peers whatever it would conclude from a missing report. That takes the word of a peer
+that is up to date and misses fewer, so the one that hears best always decides.
 """
 
 from firstfault import records
@@ -27,8 +27,8 @@ class Hearing:
             for host, at_s in self._missed_at_s.items()
             if roster.is_heard(host, now_s) and now_s - at_s < CATCHING_UP * roster.patience_s
         }
-        missed = set(filter(self._is_awaited, roster.missed_only_here(state, now_s)))
-        if missed and not roster.hears_best_of_a_majority(missed, self._is_awaited, now_s):
+        if roster.is_outheard(self._is_awaited, now_s):
+            missed = filter(self._is_awaited, roster.missed_only_here(state, now_s))
             self._missed_at_s |= dict.fromkeys(missed, now_s)
 
     def objection(self, record: Record) -> str:

@@ -15,7 +15,7 @@ from msgspec import Struct
 
 from firstfault.wire.peers import PeerRole
 
-VERSION = 6
+VERSION = 7
 OLDEST_VERSION = 6  # that this release also speaks
 LENGTH = struct.Struct(">I")
 

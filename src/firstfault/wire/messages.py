@@ -256,3 +256,4 @@ class Unheard(Struct, frozen=True, array_like=True, gc=False, tag="unheard"):
     ready: dict[str, str] = {}  # those that it was asked about and are, each with its code
     # Hosts that it misses only since after a plan ended their ranks, each with that plan's stamp.
     outlived: dict[str, int] = {}
+    hears_more: bool = False  # it is up to date, and hears a host that a peer has long missed
