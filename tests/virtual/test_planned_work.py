@@ -276,3 +276,11 @@ def test_a_host_that_a_shrink_left_half_used_is_swapped_like_any():
     job = SHARED | {"dp": 4, "standby": 0}
     outcome, _ = played(resize(3), fault("rank_crash", "h1", at_s=4.0), job=job)
     assert "h1" not in outcome.final.hosts and outcome.final.replicas == 3
+
+
+@pytest.mark.parametrize("kind", ["host_crash", "gpu_hang"])
+def test_a_move_restarts_no_replica_on_the_host_that_has_just_made_it_sit_out(kind):
+    work, trouble = fault("maintenance", "h0", "h6"), fault(kind, "h7", at_s=15.0)
+    outcome, _ = played(work, trouble, timing=LONG_STEPS, duration_s=130)
+    assert [each.hosts for each in outcome.verdicts] == [["h7"]]
+    assert outcome.restarts == {0: 1, 3: 1} and {"h0", "h6", "h7"}.isdisjoint(outcome.final.hosts)

@@ -8,8 +8,9 @@ The evicted hosts are set aside at once, and their replicas then go one after an
 
 A fault's regroup takes back the `Leave`, so the standby serves the fault first, and the move begins
 again. All of this follows from the ledger and the heartbeats, so any coordinator can go on with it.
-A replica that does not train has no batch to lose, and moves at once. So does any, once the job
-has stalled, no cover is on its way, or the wait has been too long.
+A replica that does not train has no batch to lose, and moves at once, unless it sits out for a host
+that would stay. Any moves once the job has stalled, no cover is on its way, or the wait has been
+too long.
 """
 
 from collections.abc import Collection
@@ -70,6 +71,8 @@ class Moves:
             return Hold(f"replica {min(coming - going)} has yet to get the state")
         if self._roster.is_deaf(now_s):
             return Hold("no host is heard")
+        if not cannot_wait and (troubled := self._troubled(plan.replicas)):
+            return Hold(f"{troubled[0]} has made its replica sit out, and may yet get a verdict")
         if cannot_wait or not any(map(state.view.trains, plan.replicas)):
             return plan
         if replicas.that_are(*BEFORE_A_STEP).intersection(plan.replicas):
@@ -82,6 +85,13 @@ class Moves:
         if seated := [each for each in plan.replicas if not self._has_left_its_seat(each)]:
             return Hold(f"replica {seated[0]} has yet to give its seat to a standby")
         return plan
+
+    def _troubled(self, replicas: Collection[int]) -> list[str]:
+        """Hosts for which these sit out, and on which a move would only start them again."""
+        state = self._state
+        out = sorted(state.replicas.that_are(State.OUT).intersection(replicas))
+        hosts = [host for each in out for host in state.replicas.sitting[each].hosts]
+        return hosts if state.aside.keys().isdisjoint(hosts) else []
 
     def _order(self, host: str) -> tuple[bool, bool, int]:
         own, view = self._state.replicas_on([host]), self._state.view
