@@ -1,5 +1,6 @@
 """The adapters' parts that need no job."""
 
+import random
 from types import SimpleNamespace
 
 import pytest
@@ -8,7 +9,7 @@ torch = pytest.importorskip("torch")
 
 from torch.utils.data import BatchSampler, DataLoader, WeightedRandomSampler  # noqa: E402
 
-from firstfault.integrations import check_hooks, check_version, world  # noqa: E402
+from firstfault.integrations import check_hooks, check_version, collectives, world  # noqa: E402
 from firstfault.integrations.batches import Batches  # noqa: E402
 from firstfault.integrations.layout import Layout  # noqa: E402
 from firstfault.integrations.orders import Orders, draws_of  # noqa: E402
@@ -38,7 +39,7 @@ def test_a_release_is_refused_by_its_number_or_by_the_hooks_that_it_lacks():
 
 
 def test_only_a_frameworks_own_lines_reach_its_world_of_one():
-    reduce = world.for_the_script(lambda: "reduced", world.refusing("all_reduce"))
+    reduce = world.for_the_script(lambda: "reduced", lambda: collectives.refuse("all_reduce"))
     assert eval("reduce()", {"__name__": "accelerate.state", "reduce": reduce}) == "reduced"
     with pytest.raises(RefusalError, match="with all_reduce, which would reach no other rank"):
         reduce()
@@ -68,10 +69,11 @@ class Counted:
         return index, torch.rand(()).item()
 
 
-def batches_of(data):
+def batches_of(data, collate=list, **options):
     """Batch `n` is sample `n`. An epoch has a step of six batches, and one of three."""
     orders = Orders(lambda epoch: [[9 * epoch + n] for n in range(9)], None, draws_of(None), True)
-    return Batches(DataLoader(data, collate_fn=list), orders, Layout(3, 1, 2, 9), 3, seed=0)
+    loader = DataLoader(data, collate_fn=collate, **options)
+    return Batches(loader, orders, Layout(3, 1, 2, 9), 3, seed=0)
 
 
 def test_a_batch_is_the_same_and_is_read_once_in_any_share():
@@ -85,3 +87,48 @@ def test_a_batch_is_the_same_and_is_read_once_in_any_share():
             taken.append(number)
         place = batches.after(*place)
     assert sorted(data.reads) == sorted(taken)
+
+
+class Changing:
+    value = "first"
+
+    def __getitem__(self, _):
+        return self.value
+
+    def set_epoch(self, _):
+        raise AssertionError("only a framework may call this")
+
+
+@pytest.mark.parametrize(
+    ("options", "seen"),
+    [({}, "next"), ({"num_workers": 1}, "next"), ({"num_workers": 1, "persistent_workers": True}, "first")],
+)  # fmt: skip
+def test_an_epoch_reads_the_data_as_its_hooks_have_left_it_unless_workers_persist(options, seen):
+    batches = batches_of(data := Changing(), **options)
+    for place, number in ((0, 0), 0), ((0, 2), 6):
+        batches.begin_step(*place, [0])
+        assert batches.read(number) == ["first"]
+    data.value = "next"
+    batches.begin_again()
+    batches.begin_step(1, 0, [0])
+    assert batches.read(9) == [seen]
+
+
+class Drawing:
+    def __init__(self, seed):
+        import numpy
+
+        self.seed, self.python, self.old = seed, random.Random(seed), numpy.random.RandomState(seed)
+        self.inner = SimpleNamespace(new=numpy.random.default_rng(seed), torch=torch.Generator())
+
+    def __call__(self, _):
+        inner = self.inner.new.random(), torch.rand((), generator=self.inner.torch).item()
+        return self.python.random(), self.old.rand(), *inner
+
+
+def test_a_collators_own_generators_give_a_batch_the_same_whatever_was_read_before():
+    one, other = (batches_of(range(9), collate := Drawing(7)) for _ in range(2))
+    drawn = [one.read(number) for number in range(3)]
+    assert other.read(2) == drawn[2] and len({n for batch in drawn for n in batch}) == 12
+    assert batches_of(range(9), Drawing(8)).read(2) != drawn[2]
+    assert collate(None) == Drawing(7)(None)  # for the script's own draws

@@ -2,8 +2,8 @@
 
 To a framework, each replica is a whole job of one process, so that nothing waits for a rank that is
 away. A script that derived its batch from that world would train another experiment. So its own
-lines are told the ranks that they would see under torchrun, and are refused any collective, which
-would reach none of the others.
+lines are told the ranks that they would see under torchrun, and `collectives` makes each of their
+collectives real or refuses it.
 """
 
 import os
@@ -18,15 +18,16 @@ import torch.distributed as dist
 
 from firstfault.job.spec import Job
 from firstfault.rank.run_folder import VARIABLE, Assignment, read_job
-from firstfault.torch import RefusalError
 from firstfault.torch.transport import nccl
 
 _FRAMEWORKS = {"accelerate", "firstfault", "lightning", "torch", "torchmetrics", "transformers"}
-_COLLECTIVES = (
-    "all_gather", "all_gather_into_tensor", "all_gather_object", "all_reduce", "all_to_all",
-    "all_to_all_single", "broadcast", "broadcast_object_list", "gather", "gather_object", "reduce",
-    "reduce_scatter", "reduce_scatter_tensor", "scatter", "scatter_object_list",
-)  # fmt: skip
+
+
+class Lead:
+    """It passes for rank 0, so that what rank 0 works out for a broadcast is never missing."""
+
+    replica: Callable[[], int] = int
+    asked = 0  # how often any line has asked whether it runs in rank 0
 
 
 def is_in_a_job() -> bool:
@@ -45,7 +46,9 @@ def size() -> int:
 
 def rank() -> int:
     """A standby passes for the last rank, since a sampler refuses any beyond that."""
-    return min(int(os.environ.get("RANK", 0)), size() - 1)
+    Lead.asked += 1
+    own, lead = int(os.environ.get("RANK", 0)), Lead.replica()
+    return min({0: lead, lead: 0}.get(own, own), size() - 1)
 
 
 @cache
@@ -57,32 +60,26 @@ def form() -> None:
     os.environ["WORLD_SIZE"] = str(size())
     dist.get_world_size = for_the_script(dist.get_world_size, size)
     dist.get_rank = for_the_script(dist.get_rank, rank)
-    for name in _COLLECTIVES if job().dp > 1 else ():
-        plain = getattr(dist, name)
-        setattr(dist, name, for_the_script(plain, refusing(f"torch.distributed.{name}")))
 
 
 def for_the_script(plain: Callable[..., Any], answer: Callable[[], Any]) -> Callable[..., Any]:
     @wraps(plain)
     def call(*arguments: Any, **options: Any) -> Any:
-        return answer() if _is_the_scripts(sys._getframe(1)) else plain(*arguments, **options)
+        return answer() if is_the_scripts(sys._getframe(1)) else plain(*arguments, **options)
 
     return call
 
 
-def refusing(collective: str) -> Callable[..., None]:
-    def refuse(*_: object, **__: object) -> None:
-        raise RefusalError(
-            f"firstfault cannot run a framework's script with {collective}, which would reach "
-            "no other rank; take it out. Gradients and logged losses are averaged without it, "
-            "and each replica evaluates all the data"
-        )
-
-    return refuse
-
-
-def _is_the_scripts(frame: FrameType) -> bool:
+def is_the_scripts(frame: FrameType) -> bool:
     """Or of a library that it uses, and that would be misled likewise."""
-    while frame.f_back and frame.f_globals.get("__name__", "").startswith("firstfault.rank."):
+    while frame.f_back and module_of(frame).startswith("firstfault.rank."):
         frame = frame.f_back  # the watch wraps collectives too
-    return frame.f_globals.get("__name__", "").partition(".")[0] not in _FRAMEWORKS
+    return not is_a_frameworks(module_of(frame))
+
+
+def is_a_frameworks(module: str) -> bool:
+    return module.partition(".")[0] in _FRAMEWORKS
+
+
+def module_of(frame: FrameType) -> str:
+    return str(frame.f_globals.get("__name__", ""))

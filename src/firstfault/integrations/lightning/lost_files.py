@@ -64,6 +64,11 @@ class LostFiles:
         return bool(0 < saver.save_top_k <= sum(map(os.path.exists, rivals)))
 
 
+def ever_saved(together: Together) -> set[str]:
+    """By any job on this folder."""
+    return {_Note(*each).path for each in together.settled("saved/*")}
+
+
 def _ranked(saver: Any, latest_step: int) -> dict[str, float]:
     """The files that it keeps for `save_top_k`, each with its merit."""
     if saver.monitor is None:

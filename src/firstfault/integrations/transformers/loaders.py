@@ -2,10 +2,13 @@
 
 from collections.abc import Callable, Iterator
 from itertools import chain, cycle, islice
+from types import SimpleNamespace
 from typing import Any
 
+import accelerate
 import torch
 from torch.utils.data import BatchSampler, IterableDataset
+from transformers.trainer_pt_utils import find_batch_size
 
 from firstfault.integrations.batches import read_samples, set_epoch
 from firstfault.integrations.orders import Order
@@ -25,6 +28,16 @@ def order(sampler: Any, total: int, epoch: int) -> Order:
         return list(islice(cycle(drawn), total))
     samples = cycle(chain.from_iterable(drawn))
     return [list(islice(samples, size)) for _ in range(total)]
+
+
+def tell_the_data_set(loader: Any, ranks: int, epoch: int) -> None:
+    """Whether accelerate calls its `set_epoch` depends on the sampler that a rank would have."""
+    sampler = SimpleNamespace(batch_sampler=loader.batch_sampler) if ranks > 1 else None
+    as_under_ddp = SimpleNamespace(
+        iteration=epoch, batch_sampler=sampler or loader.batch_sampler, dataset=loader.dataset
+    )
+    for _ in "by the trainer", "by the loader, as it begins":
+        accelerate.data_loader.DataLoaderShard.set_epoch(as_under_ddp, epoch)
 
 
 def give_a_generator(sampler: Any) -> None:
@@ -70,8 +83,12 @@ class Rounds:
             left = None if left is None else left - len(own)
             is_last = loader.end_of_dataloader or left == 0
             filled = self._last_round() if is_last and left is not None else own
-            self.items = self._count(filled)
+            items = self._count(filled)
+            sizes = [find_batch_size(each) or 1 for each in own]
             for at, batch in enumerate(filled[: len(own)], 1):
+                self.items = items
+                if left is None and items is not None:  # nothing has filled a short round
+                    self.items = items * (self._ranks * sizes[at - 1] / sum(sizes))
                 loader.end_of_dataloader = is_last and at == len(own)
                 yield batch
         for _ in batches:  # so that accelerate knows that it has ended

@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
-from typing import Any
 
 import accelerate
 import transformers
@@ -15,6 +14,10 @@ class _Pass:
 
     ranks = 1
     is_training = False
+
+
+def is_in_a_training_pass() -> bool:
+    return _Pass.is_training
 
 
 @contextmanager
@@ -35,9 +38,8 @@ def install() -> None:
     accelerator.num_processes = property(world.for_the_script(lambda _: _Pass.ranks, _size))
     for state in accelerate.PartialState, accelerate.state.AcceleratorState:
         state.num_processes = property(world.for_the_script(_get_processes, _size), _set_processes)
-    for name in ("gather", "reduce") if world.job().dp > 1 else ():
-        setattr(accelerator, name, _outside_training(getattr(accelerator, name), name))
-    accelerator.gather_for_metrics = _as_in_evaluation(accelerator.gather_for_metrics)
+    for name in "is_world_process_zero", "is_local_process_zero":
+        setattr(transformers.TrainerState, name, _noting_who_asks(name))
 
 
 def _size() -> int:
@@ -54,19 +56,9 @@ def _set_processes(state: object, value: int) -> None:
     vars(state)["num_processes"] = value
 
 
-def _outside_training(plain: Any, name: str) -> Any:
-    refuse = world.refusing(f"accelerator.{name} in a training step")
-    return lambda *given, **options: (refuse if _Pass.is_training else plain)(*given, **options)
+def _noting_who_asks(name: str) -> property:
+    def get(state: object) -> bool:
+        world.Lead.asked += 1
+        return bool(vars(state).get(name, True))
 
-
-def _as_in_evaluation(plain: Any) -> Any:
-    """What is gathered for a metric changes no gradient."""
-
-    def gather(*arguments: Any, **options: Any) -> Any:
-        was_training, _Pass.is_training = _Pass.is_training, False
-        try:
-            return plain(*arguments, **options)
-        finally:
-            _Pass.is_training = was_training
-
-    return gather
+    return property(get, lambda state, value: vars(state).update({name: value}))

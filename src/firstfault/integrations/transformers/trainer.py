@@ -5,12 +5,13 @@ No hook lets that run a step again, or jump to a later one.
 
 import copy
 import math
+import os
 import shutil
 import time
 from collections.abc import Sized
 from dataclasses import dataclass
 from functools import partial
-from itertools import chain
+from itertools import chain, filterfalse
 from pathlib import Path
 from typing import Any
 
@@ -18,12 +19,15 @@ import torch
 import transformers
 from torch.utils.data import DataLoader, DistributedSampler, IterableDataset
 
-from firstfault.integrations import check_settings
+from firstfault.integrations import check_settings, draws, resumes, world
 from firstfault.integrations.batches import Batches
 from firstfault.integrations.layout import Layout
+from firstfault.integrations.meetings import AFTER, BEFORE, Place, alone
+from firstfault.integrations.openings import Openings
 from firstfault.integrations.orders import Orders, draws_of
 from firstfault.integrations.together import LONG_S, Together
 from firstfault.integrations.transformers import loaders, ranks, settings
+from firstfault.integrations.transformers.gathers import Whole
 from firstfault.integrations.transformers.progress import Progress
 from firstfault.integrations.transformers.settings import NAME
 from firstfault.torch import Counts, Step
@@ -46,6 +50,7 @@ class _OneRanks:
 
 class Trainer(transformers.Trainer):  # type: ignore[misc]
     control: Any
+    gather_function: Any
 
     def __init__(self, model: Any = None, args: Any = None, *more: Any, **options: Any) -> None:
         args = args or transformers.TrainingArguments("tmp_trainer")
@@ -60,17 +65,37 @@ class Trainer(transformers.Trainer):  # type: ignore[misc]
         self._place = Counts(epoch=0, index=0, items=[], items_from=-1)
         self._draft: Path | None = None  # that this replica is saving into
         self._trained_s, self._is_stopping, self._has_led = 0.0, False, False
+        self._hook = ""  # of the callbacks, that is running
+        self._is_in_its_loop = False
         super().__init__(model, args, *more, **options)
+        handler = self.callback_handler
+        handler.call_event = partial(self._call_event, handler.call_event)
         accelerator = self.accelerator  # which is to wrap the model in all but DDP
         accelerator.prepare_model = partial(accelerator.prepare_model, evaluation_mode=True)
 
     # The whole job, in place of accelerate's one process.
 
     def is_world_process_zero(self) -> bool:
+        world.Lead.asked += 1
         return self.job.leads
 
-    def is_local_process_zero(self) -> bool:
-        return self.job.leads
+    is_local_process_zero = is_world_process_zero
+
+    def _call_event(self, plain: Any, event: str, *arguments: Any, **options: Any) -> Any:
+        outer, self._hook = self._hook, event
+        was_read, Whole.is_read = Whole.is_read, event == "on_prediction_step"
+        try:
+            return plain(event, *arguments, **options)
+        finally:
+            self._hook, Whole.is_read = outer, was_read
+
+    def _meeting_place(self) -> Place | None:
+        """A process that joins runs an epoch's opening hook late, and must find its records."""
+        if ranks.is_in_a_training_pass():
+            return None
+        if self._hook == "on_epoch_begin":
+            return Place(self._hook, self._place.epoch)
+        return Place(self._hook, self.state.global_step) if self._is_in_its_loop else BEFORE
 
     def get_total_train_batch_size(self, args: Any) -> int:
         return int(super().get_total_train_batch_size(args)) // self.job.replicas * self._ranks
@@ -123,6 +148,7 @@ class Trainer(transformers.Trainer):  # type: ignore[misc]
             for each in filter(_reports, self.callback_handler.callbacks):
                 each._initialized = False
             self._tell_reporters("on_train_begin")
+            self._openings.catch_up(self._progress.keeping)
         if leads:
             self._together.log.catch_up()
 
@@ -133,9 +159,13 @@ class Trainer(transformers.Trainer):  # type: ignore[misc]
         super().log(logs, start_time)
 
     def _tell_reporters(self, event: str, **more: Any) -> None:
+        self._tell(list(filter(_reports, self.callback_handler.callbacks)), event, **more)
+
+    @alone()
+    def _tell(self, callbacks: list[Any], event: str, **more: Any) -> None:
         handler = copy.copy(self.callback_handler)
-        handler.callbacks = list(filter(_reports, handler.callbacks))
-        handler.call_event(event, self.args, self.state, self.control, **more)
+        handler.callbacks = callbacks
+        type(handler).call_event(handler, event, self.args, self.state, self.control, **more)
 
     # Training.
 
@@ -144,15 +174,33 @@ class Trainer(transformers.Trainer):  # type: ignore[misc]
     ) -> Any:
         check_settings(NAME, {"hyperparameter_search": trial is not None})
         self._together.begin_training("train()")
+        resumes.check(
+            self._together, "resume_from_checkpoint", resume_from_checkpoint, self._is_the_latest
+        )
+        self._progress.note_callbacks()
+        self._together.meetings.place = self._meeting_place
         return super().train(
             None if self._together.has_begun else resume_from_checkpoint, None, *more, **options
         )
+
+    def _is_the_latest(self, checkpoint: str) -> bool:
+        folder = self._get_output_dir(None)
+        latest = os.path.isdir(folder) and transformers.trainer_utils.get_last_checkpoint(folder)
+        return bool(latest) and os.path.realpath(str(latest)) == checkpoint
 
     def _prepare_for_training(self, *arguments: Any, **options: Any) -> Any:
         prepared = super()._prepare_for_training(*arguments, **options)
         accumulated = self.args.gradient_accumulation_steps
         epoch, steps = divmod(self.state.global_step, -(-self._batches.length // accumulated))
-        self._place.epoch, self._place.index = epoch, steps * accumulated
+        index = 0 if self.args.ignore_data_skip else steps * accumulated
+        self._place.epoch, self._place.index = epoch, index
+        syncs = any(isinstance(each, torch.nn.SyncBatchNorm) for each in self.model.modules())
+        check_settings(NAME, {"SyncBatchNorm": syncs and world.job().dp > 1})
+        self._openings = Openings(self._together, self.model)
+        for each in filterfalse(_reports, self.callback_handler.callbacks):
+            self._openings.watch(each, ["on_train_begin"])
+        handler = self.callback_handler
+        handler.on_epoch_begin = partial(self._open_epoch, handler.on_epoch_begin)
         self._has_led = self.state.is_world_process_zero
         self._first_step = self._together.first("step", self.state.global_step)
         self._together.say_offset(self._first_step)
@@ -166,21 +214,31 @@ class Trainer(transformers.Trainer):  # type: ignore[misc]
         job, args, state, progress = self.job, self.args, self.state, self._progress
         progress.restore()
         self.accelerator.gradient_state._set_sync_gradients(True)
-        # It divides each loss by this. The job's mean is over batches, where DDP's is over ranks.
-        self.accelerator.gradient_accumulation_steps = 1 / args.gradient_accumulation_steps
+        self._together.meetings.begin_training()
+        self._is_in_its_loop, loaded = True, progress.loaded
         total = state.max_steps - self._first_step
         self._epoch, self._stepped_at_s, begun = self._place.epoch, time.time(), (-1, -1)
         while step := self._together.begin(total, self._batches.in_a_step, args.seed):
             self._follow_the_lead()
+            if loaded is not progress.loaded:
+                loaded = progress.loaded
+                self._together.meetings.count_afresh()
+                self._batches.begin_again()
             if self._epoch != self._place.epoch and not self._is_stopping:  # it was away
                 self._begin_epoch()
                 progress.restore()
             if begun != (step.number, id(progress.loaded)) and not self._is_stopping:
                 begun = step.number, id(progress.loaded)
-                self._call("on_step_begin")
+                with draws.alike("on_step_begin", args.seed, state.global_step, args.device):
+                    self._call("on_step_begin")
             model.zero_grad()
             sums = self._run_passes(model, step)
-            if not job.reduce(step):
+            is_decided = job.reduce(step)
+            if loaded is progress.loaded and (
+                not is_decided or self._together.is_past_the_stop(step)
+            ):
+                progress.moving.go_to(0)
+            if not is_decided:
                 continue
             self._follow_the_lead()
             if self._together.is_past_the_stop(step):
@@ -190,11 +248,15 @@ class Trainer(transformers.Trainer):  # type: ignore[misc]
             else:
                 self._finish_step(model, step, sums.tolist(), ignore_keys_for_eval)
         self._follow_the_lead()
+        self._together.meetings.place, Whole.is_read = lambda: AFTER, False
+        seed_for(f"after {args.seed}", state.global_step, [args.device])
+        self._openings.end_epoch()
         self.control.should_training_stop = True
 
     def _run_passes(self, model: Any, step: Step) -> torch.Tensor:
         """A loss is divided by the items in its whole step, so those are counted a step ahead."""
         place, batches = self._place, self._batches
+        Whole.is_read = True  # a subclass may gather as it counts a batch's items
         batches.begin_step(place.epoch, place.index, step.share)
         now, ahead = batches.of_step(place.epoch, place.index), self._ahead()
         groups = 1 if self.args.average_tokens_across_devices else self._ranks
@@ -203,18 +265,23 @@ class Trainer(transformers.Trainer):  # type: ignore[misc]
             items = [sum(map(self._count_items, now[group::groups])) for group in range(groups)]
         self.current_gradient_accumulation_steps = len(now) // self._ranks
         sums = torch.zeros(ITEMS + groups, dtype=torch.float64)
-        for batch in chain.from_iterable(step.rounds(sums=[sums])):
-            at = batch % batches.in_a_step
-            if at < len(now):
-                sums[:ITEMS] += self._run_pass(model, batches.read(now[at]), items[at % groups])
-            if at < len(ahead):
-                sums[ITEMS + at % groups] += self._count_items(ahead[at])
+        (moving := self._progress.moving).begin_step(self.model)
+        moving.note(0)
+        for share in step.rounds(sums=[sums]):
+            for at in (batch % batches.in_a_step for batch in share):
+                if at < len(now):
+                    with moving.in_pass(at // self._ranks):
+                        inputs = batches.read(now[at])
+                        sums[:ITEMS] += self._run_pass(model, inputs, items[at % groups])
+                if at < len(ahead):
+                    sums[ITEMS + at % groups] += self._count_items(ahead[at])
+            moving.go_to(len(now) // self._ranks)
         return sums
 
     def _ahead(self) -> range:
-        """The next step's batches, if they can be read yet."""
+        """The next step's batches, unless an epoch's opening hooks may yet change them."""
         after = self._batches.after(self._place.epoch, self._place.index)
-        return self._batches.of_step(*after) if self._batches.is_known_ahead(*after) else range(0)
+        return self._batches.of_step(*after) if after[1] else range(0)
 
     def _run_pass(self, model: Any, inputs: Any, items: float) -> torch.Tensor:
         state, device = self.state, self.args.device
@@ -230,14 +297,16 @@ class Trainer(transformers.Trainer):  # type: ignore[misc]
         return torch.tensor(found, dtype=torch.float64)
 
     def _count_items(self, number: int) -> float:
-        _, items = self.get_batch_samples(iter([self._batches.peek(number)]), 1, "cpu")
+        _, items = self.get_batch_samples(iter([self._batches.peek(number)]), 1, self.args.device)
         return math.nan if items is None else float(items)
 
     def _finish_step(self, model: Any, step: Step, sums: list[float], ignored: Any) -> None:
         state, place = self.state, self._place
         self._tr_loss += sums[LOSS]
+        Whole.is_read = False
         self.current_flos += sums[FLOS]
         state.num_input_tokens_seen += int(sums[TOKENS])
+        seed_for(f"update {self.args.seed}", state.global_step, [self.args.device])
         norm, rate = self._update(model)
         place.items, place.items_from = sums[ITEMS:], next(iter(self._ahead()), -1)
         place.epoch, place.index = self._batches.after(place.epoch, place.index)
@@ -267,6 +336,9 @@ class Trainer(transformers.Trainer):  # type: ignore[misc]
 
     def _update(self, model: Any) -> tuple[Any, float]:
         """Returns the gradient's norm, and the rate that it was applied at."""
+        gradients = [each.grad for each in self._parameters(model) if each.grad is not None]
+        if gradients and (accumulated := self.args.gradient_accumulation_steps) > 1:
+            torch._foreach_mul_(gradients, accumulated)  # the job's mean is over batches, not ranks
         for _ in range(1, self.current_gradient_accumulation_steps):
             self._call("on_substep_end")
         norm = self._clip_grad_norm(model) if self.args.max_grad_norm > 0 else None
@@ -281,6 +353,26 @@ class Trainer(transformers.Trainer):  # type: ignore[misc]
             self.lr_scheduler.step()
         model.zero_grad()
         return norm, rate
+
+    def _parameters(self, model: Any) -> dict[torch.Tensor, None]:
+        groups = self.optimizer.param_groups
+        return dict.fromkeys(chain(model.parameters(), *(each["params"] for each in groups)))
+
+    def _open_epoch(self, plain: Any, *arguments: Any, **options: Any) -> Any:
+        args, epoch = self.args, self._place.epoch
+        callbacks = self.callback_handler.callbacks
+        drawing = partial(draws.alike, "on_epoch_begin", args.seed, epoch, args.device)
+
+        def open_again(callback: Any) -> None:
+            with drawing():
+                self._tell([callback], "on_epoch_begin")
+
+        self._openings.note_epoch("on_epoch_begin", callbacks, open_again)
+        with drawing():
+            control = plain(*arguments, **options)
+            loaders.tell_the_data_set(self._batches.loader, self._ranks, epoch)
+        self._batches.begin_again()
+        return control
 
     def _begin_epoch(self) -> None:
         self._epoch = self._place.epoch
@@ -308,13 +400,16 @@ class Trainer(transformers.Trainer):  # type: ignore[misc]
             seed_for(f"evaluation {self.args.seed}", self.state.global_step, [self.args.device])
             self._batches.orders.note_evaluation(self._place.epoch, self._place.index)
         count = partial(super()._get_num_items_in_batch, device=self.args.device)
+        if self.gather_function == self.accelerator.gather:  # which leaves a filled batch uncut
+            self.gather_function = self.accelerator.gather_for_metrics
         if hasattr(dataloader, "end_of_dataloader"):  # or DDP's ranks would not share it either
             dataloader = self._rounds = loaders.Rounds(dataloader, self._ranks, count)
+        was_read = Whole.is_read
         with self.job.long_section(LONG_S):
             try:
                 output = super().evaluation_loop(dataloader, *arguments, **options)
             finally:
-                self._rounds = None
+                self._rounds, Whole.is_read = None, was_read
             if self.is_in_train:  # devices round differently, and all must take the same turn
                 output.metrics.update(self._together.agree(output.metrics))
         return output

@@ -45,7 +45,7 @@ class Reader:
             yield batch
 
     def _ticket(self, number: int) -> Ticket:
-        return Ticket(number, 0, list(range(number * self._size, (number + 1) * self._size)))
+        return Ticket(number, list(range(number * self._size, (number + 1) * self._size)))
 
 
 def readers(data_iterator: Any) -> list[Reader | None]:
