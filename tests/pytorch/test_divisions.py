@@ -207,6 +207,37 @@ def test_every_division_gives_what_plain_pytorch_does(first_seed):
             assert not (is_split and only_adds and script.passes != "by hand"), script
 
 
+def spoils(edit, told=False):
+    """Whether that edit, after each of a usual round's passes, is neither seen nor kept apart."""
+    model, buffer = torch.nn.Module(), torch.zeros(1)
+    model.wide = torch.nn.Parameter(torch.zeros(10_000))
+    model.wide.register_post_accumulate_grad_hook(lambda p: work.after_backward(p))
+    model.wide.register_hook(lambda _: work.before_backward(model.wide))
+    work = Work([Round((0, 1))], 0, State([model], []), POSITION, dict)
+    batches = next(Step(0, 0, {}, int, int, int, work).rounds(buffers=[buffer]))
+    if told:
+        len(batches)
+    for _ in batches:
+        model.wide.sum().backward()
+        edit(model.wide.grad, buffer.add_(1))
+    return not work.is_spoiled and (model.wide.grad.sum() % 2 or buffer % 2)
+
+
+def test_an_edit_of_one_element_or_of_a_buffer_reaches_no_earlier_batch():
+    assert not spoils(lambda gradient, _: gradient[1].fill_(1))
+    assert not spoils(lambda _, buffer: buffer.fill_(1))
+
+
+@pytest.mark.xfail(strict=True, reason="most steps compare only 256 elements of each gradient")
+def test_nor_does_an_edit_of_one_element_through_data():
+    assert not spoils(lambda gradient, _: gradient.data[1].fill_(1))
+
+
+@pytest.mark.xfail(strict=True, reason="a schedule's own buffers cannot be moved within its round")
+def test_nor_does_an_edit_of_a_buffer_in_a_round_whose_length_is_known():
+    assert not spoils(lambda _, buffer: buffer.fill_(1), told=True)
+
+
 def test_a_round_gives_its_batches_only_once():
     replica = Replica(Script.draw(random.Random(0)))
     work = Work([Round((0, 1))], 0, replica.state, POSITION, dict)

@@ -248,3 +248,27 @@ def test_no_rank_waits_for_the_word_of_a_twin_whose_device_waits_for_its_sums(
     until(lambda: job.told("Verdict") or "but others train on" in job.output)
     assert job.output.count(f"moved by {136 / 4 + 270 / 3}") == 2
     assert "but others train on" in job.output
+
+
+WRITES = """
+import sys, torch, firstfault.torch
+torch.manual_seed(0)
+job, model = firstfault.torch.join(sys.argv[1]), torch.nn.Linear(2, 2)
+job.track(model, torch.optim.SGD(model.parameters()))
+for step in job.steps(7, global_batches=2):
+    with step:
+        for batch in step.work:
+            if batch != 11:
+                model(torch.ones(2) * batch).sum().backward()
+            if step.number == 5:
+                job.write(sys.argv[1] + "/note", lambda file: file.write(b"x"))
+print("trained to", job.step, flush=True)
+"""
+
+
+@pytest.mark.job
+def test_nor_for_a_leads_write_within_the_passes(run, tmp_path, monkeypatch):  # noqa: F811
+    monkeypatch.setenv("SCRIPT", str(script(tmp_path, WRITES)))
+    job = run("--elastic", "--local-hosts=2", ON_STAND_IN, tmp_path / "checkpoints")
+    until(lambda: job.told("Verdict") or job.output.count("trained to 7") == 2)
+    assert not job.told("Verdict")

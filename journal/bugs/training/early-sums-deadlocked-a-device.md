@@ -8,7 +8,8 @@ another `N`, a test in a group's first step, or a replica that missed a `break`.
 **Cause.** A rank that waits for its whole device waits for its early sums, which end only once every twin has launched its own. A twin
 that first wanted a word from it, to compare shares or to leave the loop, never launched them.
 
-**Fix.** Before either wait, a rank sends zeros for the rest of its plan. Those buckets are summed again, and stay in the plan.
+**Fix.** Before either wait, a rank sends zeros for the rest of its plan. Those buckets are summed again, and stay in the plan. So does one
+that waits for the lead's `job.write` within its passes.
 
 **Options.** Waiting only for the current stream passed the same cases. But a script's own `torch.cuda.synchronize()` or `empty_cache()`
 would still have deadlocked, and gradients from a side stream could have been read early.
