@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from firstfault import records
 from firstfault.job.view import Checkpoint
+from firstfault.recovery.requests import Refused
 from firstfault.wire.messages import Overheard
 from tests.decider.site import Site
 from tests.recovery.test_planner import Cluster, verdict
@@ -203,7 +204,28 @@ def test_a_stop_that_ends_a_held_job_says_which_steps_are_unsaved():
     assert site.state.failure == "step 40 was trained, but it saved no checkpoint"
 
 
-def test_but_not_of_a_rerun_that_had_only_loaded_that_step():
+@pytest.mark.parametrize("is_stopping", [False, True])
+def test_so_does_a_stop_that_a_schedulers_signal_cuts_short(is_stopping):
+    site = Site.training()
+    site._duty = lambda *each: replace(Site._duty(site, *each), step=40)
+    site._beat = lambda host: replace(Site._beat(site, host), checkpoint=None)
+    site.wait(1)
+    if is_stopping:
+        site.ask(records.StopJob())
+    site.signalled.update(site.job.hosts)
+    site.wait(2)
+    assert site.state.ended == "terminated"
+    assert site.state.failure == "step 40 was trained, but it saved no checkpoint" * is_stopping
+
+
+def test_an_unchanged_script_is_refused_a_fresh_start():
+    site = Site.training(elastic=False)
+    site.stop()
+    with pytest.raises(Refused, match="only it can begin at step 0"):
+        site.ask(records.Begin(site.job, fresh=True))
+
+
+def test_a_stop_says_nothing_of_a_rerun_that_had_only_loaded_that_step():
     site = Site.training(spares=0)
     site.stop()
     site.start(min_replicas=3)

@@ -138,7 +138,7 @@ def _from_checkpoint(found: Status) -> str:
 @click.command()
 @click.argument("job_file", type=click.Path(path_type=Path), required=False)
 @click.option(
-    "--fresh", is_flag=True, help="Begin at step 0, whatever the checkpoint folder holds."
+    "--fresh", is_flag=True, help="Begin an elastic job at step 0, whatever its folder holds."
 )
 @wait_option
 @_yes_option

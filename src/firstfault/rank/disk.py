@@ -105,11 +105,7 @@ class Disk:
     def sync(self, path: str) -> None:
         """Makes its name durable, whoever made it."""
         for folder in Path(path).parents:
-            descriptor = os.open(self.root / folder, os.O_RDONLY)
-            try:
-                os.fsync(descriptor)
-            finally:
-                os.close(descriptor)
+            sync_folder(self.root / folder)
 
     @contextmanager
     def opened(self, path: str) -> Iterator[BinaryIO]:
@@ -161,6 +157,15 @@ class Disk:
         with suppress(Unreadable), self.opened(path) as file:
             return file.read()
         return None
+
+
+def sync_folder(folder: Path) -> None:
+    """Makes the names in it durable."""
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 def lacks_room(error: OSError) -> bool:

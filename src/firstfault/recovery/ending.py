@@ -102,7 +102,7 @@ class JobEnd:
         members = self._count_phases(state.view.members(state.job), unheard)
         everyone = members + self._count_those_out(unheard)
         if all(2 * each["terminated"] > each.total() for each in (members, everyone)):
-            return End("terminated", roster.checkpoint)
+            return End("terminated", roster.checkpoint, failure=stopped(state, roster).failure)
         phases = self._count_phases(self._finishers(now_s), unheard)
         if state.view.stopping:
             # The last checkpoint is all that a stop is for, however the processes then exit.

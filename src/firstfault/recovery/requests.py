@@ -38,6 +38,11 @@ def resolve(
         case records.Begin():
             if state.running:
                 raise Refused("a job is running; run `firstfault stop` first")
+            if request.fresh and not request.job.elastic:
+                raise Refused(
+                    "an unchanged script loads its own checkpoints, so only it can begin at step 0;"
+                    " give it an empty folder, and leave out --fresh"
+                )
             _require_command(request, roster, now_s)
             begin = _unless_held(upkeep.begin(request.job, _inherited(request, state), now_s))
             return replace(begin, fresh=request.fresh, command=request.command, size=request.size)

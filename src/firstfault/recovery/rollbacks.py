@@ -33,7 +33,8 @@ def is_still_fresh(state: JobState, job: Job, command: str) -> bool:
     last, view = state.first_job, state.view
     is_same = (job.name, job.checkpoints) == (last.name, last.checkpoints)  # it may be mended
     has_begun = state.has_ever_trained or state.checkpoint is not None
-    return view.fresh and is_same and command in ("", view.command) and not has_begun
+    is_same &= job.elastic and command in ("", view.command)
+    return view.fresh and is_same and not has_begun
 
 
 def why_wait(plan: Plan, state: JobState, roster: Roster) -> str:

@@ -2,7 +2,7 @@
 
 An elastic job saves and is stopped. The next job is an unchanged script with `max_full_restarts = 3`, which gives no
 hints. Four unrelated faults come, each on another host, and the job trains in between.
---control: `start --fresh`, which makes no difference to such a script.
+--control: the elastic job is first started with `--fresh`, and stopped before it saves.
 """
 
 import os
@@ -26,14 +26,13 @@ def scenario(site):
     site.need("a checkpoint", lambda: site.status().get("checkpoint_step"))
     site.must("stop", "--yes")
     site.shut_down("h0")
+    if CONTROL:
+        site.must("start", "--fresh", "--yes", "--wait", 0)
+        site.must("stop", "--now", "--yes")
     site.command = ["python", "-c", SCRIPT]
     site.start(*site.hosts)
     time.sleep(5)
-    site.must(
-        "start",
-        site.job_file(NEXT, policy={"max_full_restarts": 3}),
-        *["--fresh", "--yes"] * CONTROL,
-    )
+    site.must("start", site.job_file(NEXT, policy={"max_full_restarts": 3}))
     claimed = site.status()["checkpoint_step"]
     site.show("restart", "--full", "--reason", "only to read the question")
     for number, host in enumerate(site.hosts, 1):
