@@ -12,6 +12,7 @@ torch = pytest.importorskip("torch")
 import torch.distributed.checkpoint as dcp  # noqa: E402
 from torch import nn  # noqa: E402
 from torch.distributed.checkpoint import state_dict as library  # noqa: E402
+from torch.nn.utils import prune  # noqa: E402
 
 from firstfault.job.spec import Job  # noqa: E402
 from firstfault.rank.folder import Turn  # noqa: E402
@@ -83,6 +84,29 @@ def test_an_object_gets_its_exported_state_whatever_form_it_was_built_in(tmp_pat
     save_as_an_export(tmp_path, State([nn.Linear(1, 1), Counts(value=value)], []))
     foreign(tmp_path).load(State([nn.Linear(1, 1), ours := Counts(value=built)], []))
     assert repr(ours.value) == repr(value)
+
+
+def test_a_buffer_that_training_has_resized_comes_back_and_one_of_another_model_does_not(tmp_path):
+    def banked(size):
+        (model := nn.Linear(1, 1)).register_buffer("bank", torch.zeros(size))
+        return State([model], [])
+
+    save_as_an_export(tmp_path / "built", theirs := banked(2))
+    theirs.objects[0].bank = torch.ones(3)
+    save_as_an_export(tmp_path / "grown", theirs)
+    foreign(tmp_path / "grown").load(ours := banked(2))
+    assert ours.digest() == theirs.digest()
+    with pytest.raises(OtherModel, match=r"model\.bank has the shape \[2\]"):
+        foreign(tmp_path / "built").load(banked(3))
+
+
+@pytest.mark.xfail(strict=True, raises=OtherModel, reason="pruning has renamed its parameter")
+def test_a_model_that_training_has_pruned_starts_from_its_own_export(tmp_path):
+    theirs = State([model := nn.Linear(2, 2)], [])
+    prune.l1_unstructured(model, "weight", 1)
+    save_as_an_export(tmp_path, theirs)
+    foreign(tmp_path).load(ours := State([nn.Linear(2, 2)], []))
+    assert ours.digest() == theirs.digest()
 
 
 def test_another_programs_dict_gets_the_words_that_were_added_and_no_guessed_key(tmp_path):

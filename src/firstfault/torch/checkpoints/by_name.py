@@ -310,9 +310,16 @@ def outlines_of(state: State, tree: Mapping[str, Any]) -> dict[str, Any]:
     DCP keeps neither a container's class, nor its keys' types, nor one that is empty.
     """
     parts: dict[str, Any] = {}
+    built, buffers = state.inventory.as_built(), state.inventory.state().items()
+    resized = {skeleton.identity(v) for k, v in buffers if v is not None and k not in built}
+
+    def may_differ(value: Any) -> bool:
+        is_resized = skeleton.is_dense(value) and skeleton.identity(value) in resized
+        return is_resized or not torch.is_tensor(value)
+
     for name, each in zip(names.of_objects(state.objects), state.objects, strict=True):
         if isinstance(each, torch.nn.Module):
-            parts |= {f"{name}.{k}": v for k, v in tree[name].items() if not torch.is_tensor(v)}
+            parts |= {f"{name}.{k}": v for k, v in tree[name].items() if may_differ(v)}
         elif not (isinstance(each, Optimizer) and "param_groups" in tree[name]):
             parts[name] = tree[name]
     return {key: names.mapped(each, (), _where) for key, each in parts.items()}
