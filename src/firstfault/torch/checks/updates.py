@@ -2,12 +2,13 @@
 
 Beside a checkpoint, its writer keeps each replica's random state at the next step, a sample of that
 step's mean gradient, and what the script made of that mean. A restarted job takes up those random
-states, so as a rule it gets the same mean. It must then move the weights alike, and set the same
-rates. A rerun may be of another script, so what it finds is only reported.
+states, so as a rule it gets the same mean. It must then move the weights alike, set the same rates,
+and come to the same untracked numbers where those can steer training. A rerun may be of another
+script, so what it finds is only reported.
 """
 
 import math
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 
 import msgspec
 import numpy as np
@@ -15,6 +16,7 @@ import torch
 from msgspec import Struct
 
 from firstfault.torch import skeleton
+from firstfault.torch.checks.seal import listed
 from firstfault.torch.refusal import RefusalError
 from firstfault.torch.state.tracked import State
 
@@ -33,6 +35,8 @@ class Update(Struct, kw_only=True):
     mean: bytes = b""
     change: bytes = b""  # of the weights
     settings: dict[str, float] = {}  # of the optimizers' groups, at the next top
+    numbers: dict[str, list[float]] = {}  # likewise, as `Seal.steering`
+    replica: int = -1  # whose they are
 
     @classmethod
     def decode(cls, data: bytes | None) -> "Update | None":
@@ -49,6 +53,8 @@ class Updates:
         self._keep, self._say, self._speaks = keep, say, speaks
         self.expected: Update | None = None
         self.may_differ = False  # so that a difference is only reported
+        self.replica = 0
+        self.numbers: Callable[[Collection[str] | None], dict[str, list[float]]] = lambda _: {}
         self._now: Update | None = None
         self._is_to_keep = False
         self._weights = np.empty(0)
@@ -92,10 +98,24 @@ class Updates:
             both = ((k, v, then.settings.get(k, v)) for k, v in now.settings.items())
             if others := [k for k, own, was in both if abs(own - was) > limit * abs(was)]:
                 self._differs(f"step {now.step} sets {others[0]} otherwise")
+            elif lost := self._lost(then, limit):
+                remedy = ", or name it in ignore= if it may start afresh"
+                self._differs(f"step {now.step} leaves {listed(lost)} otherwise", remedy)
             else:
                 self._conclude(f"step {now.step} gives the same update as in the run that saved it")
         if self._is_to_keep:
+            now.numbers, now.replica = self.numbers(None), self.replica
             self._keep(now.step, msgspec.msgpack.encode(now))
+
+    def _lost(self, then: Update, limit: float) -> list[str]:
+        """A whole step has run, so any that the script works out anew are as they were."""
+        own = self.numbers(then.numbers) if then.replica == self.replica else {}
+        pairs = ((name, np.array(now), np.array(then.numbers[name])) for name, now in own.items())
+        return [
+            name
+            for name, now, was in pairs
+            if now.shape != was.shape or not np.allclose(now, was, limit, 0, equal_nan=True)
+        ]
 
     def _limit(self, then: Update, now: Update) -> float:
         return max(LEAST_APART, ROOT_FACTOR * math.sqrt(_apart(then.mean, now.mean)))
@@ -105,14 +125,14 @@ class Updates:
         if self._speaks:
             self._say(line)
 
-    def _differs(self, how: str) -> None:
+    def _differs(self, how: str, remedy: str = "") -> None:
         self.expected, differs = None, f"{how} than in the run that saved the checkpoint"
         if self.may_differ:
             return self._say(f"{differs}; that is expected only if the script has changed")
         raise RefusalError(
             f"after the restart, {differs}, so the script holds state that it does not track, such "
             "as a counter or a clipping limit; give that to job.track, or work it out from "
-            "step.number. Run the job again to go on from that checkpoint"
+            f"step.number{remedy}. Run the job again to go on from that checkpoint"
         )
 
 
