@@ -25,7 +25,8 @@ from firstfault.files import replace_file
 from firstfault.job.spec import Job
 from firstfault.job.view import View
 
-FORMAT = 1
+FORMAT = 2  # in 1, a rank could not tell whether `Job.dp` counted standbys
+OLDEST_FORMAT = 1  # that an agent may find there, beside ranks that it has to stop
 VARIABLE = "FIRSTFAULT_SEAT"
 STORE_VARIABLE = "FIRSTFAULT_STORE_PORT"  # MASTER_PORT as the agent gave it
 EXITS_VARIABLE = "FIRSTFAULT_EXITS"  # the path of the rank's file of exits
@@ -71,12 +72,12 @@ def announce(run_dir: Path, value: Job | View) -> None:
     replace_file(run_dir / name, _encode(value), mode=0o640)  # its ranks may be another user's
 
 
-def read_job(run_dir: Path) -> Job:
-    return _decode_job((run_dir / "job").read_bytes())
+def read_job(run_dir: Path, oldest: int = FORMAT) -> Job:
+    return _decode_job(_body(run_dir / "job", oldest))
 
 
-def read_view(run_dir: Path) -> View:
-    return _decode_view((run_dir / "view").read_bytes())
+def read_view(run_dir: Path, oldest: int = FORMAT) -> View:
+    return _decode_view(_body(run_dir / "view", oldest))
 
 
 def open_bell(path: Path) -> int:
@@ -108,17 +109,21 @@ def _encode(value: Job | View) -> bytes:
     return bytes([FORMAT]) + msgspec.msgpack.encode(value)
 
 
-def _body(data: bytes) -> bytes:
-    if data[0] != FORMAT:
-        raise ValueError(f"the agent writes format {data[0]}, and this release reads {FORMAT}")
+def _body(path: Path, oldest: int) -> bytes:
+    data = path.read_bytes()
+    if not oldest <= data[0] <= FORMAT:
+        behind = "the agent" if data[0] < FORMAT else "firstfault in the job's own Python"
+        raise ValueError(
+            f"the agent writes format {data[0]}, and this release reads {FORMAT}: upgrade {behind}"
+        )
     return data[1:]
 
 
 @lru_cache(maxsize=2)
 def _decode_job(data: bytes) -> Job:
-    return msgspec.msgpack.decode(_body(data), type=Job)
+    return msgspec.msgpack.decode(data, type=Job)
 
 
 @lru_cache(maxsize=4)
 def _decode_view(data: bytes) -> View:
-    return msgspec.msgpack.decode(_body(data), type=View)
+    return msgspec.msgpack.decode(data, type=View)

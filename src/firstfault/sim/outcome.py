@@ -19,7 +19,7 @@ from firstfault.sim.goodput import Goodput
 from firstfault.sim.lost_time import Lag
 from firstfault.sim.scenario import Scenario
 
-FORMAT = 1
+FORMAT = 2
 FILE_NAME = "outcome.json"
 BUNDLES = "bundles"
 

@@ -324,7 +324,8 @@ def _copy(copier: Copier) -> None:
 
 
 def _orders(assignment: Assignment) -> tuple[Job, View]:
-    return files.read_job(Path(assignment.run_dir)), files.read_view(Path(assignment.run_dir))
+    run_dir, oldest = Path(assignment.run_dir), files.OLDEST_FORMAT
+    return files.read_job(run_dir, oldest), files.read_view(run_dir, oldest)
 
 
 def _may_save(assignment: Assignment) -> bool:

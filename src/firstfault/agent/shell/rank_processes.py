@@ -145,7 +145,7 @@ class RankProcesses:
 
     @property
     def _ordered_job(self) -> Job:
-        return self._job or files.read_job(self._run_dir)
+        return self._job or files.read_job(self._run_dir, files.OLDEST_FORMAT)
 
     @property
     def announced(self) -> bool:

@@ -18,7 +18,8 @@ def recall(run_dir: Path) -> Memory:
     if not any(_runs(run_dir, each) for each in started):
         return Memory()
     try:
-        job, view = files.read_job(run_dir), files.read_view(run_dir)
+        job = files.read_job(run_dir, files.OLDEST_FORMAT)
+        view = files.read_view(run_dir, files.OLDEST_FORMAT)
     except FileNotFoundError:
         return Memory()
     return Memory(job=job, view=view, started=started, ledger=view.ledger, from_first_release=())
