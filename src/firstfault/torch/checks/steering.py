@@ -65,8 +65,8 @@ class _Flow:
                 self._function, conditions = node.name, {f"{node.name}()"}
                 self._locals = set() if node.name in self._running else _locals_of(node)
                 given = (each.arg for each in node.args.args if each.arg != "self")
-                for at, name in enumerate(given):
-                    self.sources[f"{node.name}/{name}"].add(f"{node.name}/{at}")
+                for place, name in enumerate(given):
+                    self.sources[f"{node.name}/{name}"].add(f"{node.name}/{place}")
             case ast.If() | ast.IfExp():
                 conditions = conditions | self._names(node.test)
             case ast.For() | ast.While():
