@@ -58,3 +58,14 @@ def test_an_interleaved_pipeline_with_the_loss_for_each_token_and_a_standby(tmp_
         tmp_path / "ours", SCRIPT, *settings, *cues, ranks=2, standby=1, shape=["--pp=2"]
     )
     compare(ours, under_ddp(tmp_path / "theirs", SCRIPT, *settings, ranks=2), 4)
+
+
+def test_a_save_after_a_break_is_of_one_step_and_a_rerun_may_change_the_microbatch(tmp_path):
+    ours, settings = tmp_path / "ours", ("sharded", "overlap")
+    shape = {"ranks": 2, "shape": ["--tp=2"]}
+    under_firstfault(ours, SCRIPT, *settings, "break=7", "save=left", **shape)
+    theirs = under_ddp(tmp_path / "theirs", SCRIPT, *settings, "steps=7", "save=left", ranks=2)
+    torch.testing.assert_close(saved(ours / "left"), saved(theirs / "left"), rtol=0, atol=ROUNDING)
+    under_firstfault(ours, SCRIPT, *settings, "micro=4", "steps=9", **shape)
+    state, log = torch.load(ours / "end-0")
+    assert log[9][2] == state["samples"] == 6 * 8 + 3 * 16 and 1 not in log

@@ -101,7 +101,11 @@ def ramp():
             "--train-samples=336",
             "--global-batch-size=16",
         )
-    return "--step-batch-size-schedule=0:8 768:16", "--train-samples=336"
+    return (
+        "--step-batch-size-schedule=0:8 768:16",
+        "--train-samples=336",
+        "--eval-global-batch-size=4",
+    )
 
 
 def test_it_trains_and_logs_the_same_through_a_kill_a_freeze_and_a_full_restart(tmp_path):
@@ -145,6 +149,22 @@ def test_torchrun_goes_on_from_its_checkpoint_and_is_not_overwritten_afterwards(
     assert len(logged(ours)) < len(logged(theirs))
     torch.testing.assert_close(saved(ours, 8), saved(theirs, 8), rtol=0, atol=ROUNDING)
     under_firstfault(ours, SCRIPT, *given, "--train-iters=9", ranks=2, refusal="without firstfault")
+
+
+def test_it_fine_tunes_with_the_default_batch_and_a_check_of_hashes_in_a_rerun(tmp_path):
+    """The rerun has half the ranks, and so would have half of Megatron's default batch."""
+    given = *USUAL, *ON_THE_CPU, *SHARDED, "--lr-decay-iters=8", "--override-opt_param-scheduler"
+    base = under_ddp(tmp_path / "base", SCRIPT, *given, "--train-iters=8", ranks=1)
+    given += "--finetune", f"--load={base / 'saved'}", "--num-workers=0"
+    given += ("--check-weight-hash-across-dp-replicas-interval=100",)
+    ours, theirs = tmp_path / "ours", tmp_path / "theirs"
+    for ranks, iterations in (4, 2), (2, 4):
+        length = f"--train-iters={iterations}"
+        under_firstfault(ours, SCRIPT, *given, length, ranks=ranks, shape=["--tp=2"])
+    under_ddp(theirs, SCRIPT, *given, "--train-iters=4", ranks=4)
+    ended, wanted = (dict(logged(each)) for each in (ours, theirs))
+    assert len(ended) > 1 and all(ended[key] == pytest.approx(wanted[key], 1e-3) for key in ended)
+    torch.testing.assert_close(saved(ours, 4), saved(theirs, 4), rtol=0, atol=ROUNDING)
 
 
 def test_arguments_that_cannot_be_honoured_are_refused_by_name(tmp_path):

@@ -32,10 +32,10 @@ from megatron.core.transformer.module import Float16Module
 import firstfault.torch
 from firstfault.integrations.megatron import train
 
-GLOBAL, MICRO, LENGTH, WORDS = 16, 2, 16, 64
+GLOBAL, LENGTH, WORDS = 16, 16, 64
 NUMBERS = dict(each.split("=") for each in sys.argv[1:] if "=" in each)
 TP, PP, CHUNKS = (int(NUMBERS.get(name, 1)) for name in ("tp", "pp", "chunks"))
-STEPS = int(NUMBERS.get("steps", 24))
+STEPS, MICRO = int(NUMBERS.get("steps", 24)), int(NUMBERS.get("micro", 2))
 
 
 def build():
@@ -137,6 +137,8 @@ def elastically():
         yield result.step, (result.losses.get("loss"), result.grad_norm, result.samples)
         assert not any(each.grad_data.any() for chunk in chunks for each in chunk.buffers)
         cue("after", result.step)
+        if has(f"break={result.step}"):
+            return
         dawdle(2)
 
 

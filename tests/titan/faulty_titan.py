@@ -38,6 +38,17 @@ from titan import ElasticTrainer
 llama3.llama3_args["debugmodel"] = llama3.TransformerModelArgs(
     dim=32, n_layers=2, n_heads=2, vocab_size=256, multiple_of=32
 )
+if "--model.name=deepseek_v3" in sys.argv:
+    from torchtitan.models import deepseek_v3
+    from torchtitan.models.moe import MoEArgs
+
+    experts = MoEArgs(num_experts=4, num_shared_experts=0, top_k=2, use_grouped_mm=False)
+    deepseek_v3.deepseekv3_args["debugmodel"] = deepseek_v3.DeepSeekV3ModelArgs(
+        vocab_size=256, dim=32, inter_dim=64, moe_inter_dim=32, n_layers=2, n_heads=2,
+        kv_lora_rank=16, qk_nope_head_dim=8, qk_rope_head_dim=8, v_head_dim=16, moe_args=experts,
+    )  # fmt: skip
+    # PyTorch has no histogram of integers on a CPU.
+    torch.histc = lambda found, bins, **_: torch.bincount(found.view(-1), minlength=bins)
 
 
 class Observed(Trainer if mode == "plain" else ElasticTrainer):
@@ -61,6 +72,8 @@ class Observed(Trainer if mode == "plain" else ElasticTrainer):
     def train(self):
         super().train()
         weights = [each.full_tensor() for part in self.model_parts for each in part.parameters()]
+        named = (each for part in self.model_parts for each in part.named_buffers())
+        weights += [each for name, each in named if name.endswith("expert_bias")]
         rank = dist.get_rank() if mode == "plain" else self.job.rank
         torch.save(weights, Path(self.job_config.job.dump_folder, f"weights-{rank}"))
 

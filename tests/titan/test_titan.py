@@ -93,6 +93,21 @@ def test_it_trains_as_torchtitan_does_and_survives_a_kill(run, options, tmp_path
     assert max((a - b).abs().max().item() for a, b in zip(ours, theirs, strict=True)) < ROUNDING
 
 
+def test_a_routers_bias_moves_by_the_tokens_of_every_replica(run, options, tmp_path):  # noqa: F811
+    import torch
+
+    experts = "--model.name=deepseek_v3", "--training.steps=10"
+    flags = "--elastic", "--local-hosts=2", "--nproc-per-node=2", "--tp=2"
+    assert run(*flags, SCRIPT, "healthy", *options("healthy"), *experts).wait() == 0
+    torchrun = [sys.executable, "-m", "torch.distributed.run", "--standalone", "--nproc-per-node=4"]
+    subprocess.run(
+        [*torchrun, SCRIPT, "plain", *options("plain", 2), *experts], check=True, timeout=PATIENCE_S
+    )
+    ours, theirs = (torch.load(tmp_path / name / "weights-0") for name in ("healthy", "plain"))
+    assert theirs[-1].any()
+    torch.testing.assert_close(ours, theirs, rtol=0, atol=ROUNDING)
+
+
 def test_torchtitans_own_checkpoints_are_refused_by_name(run, options):  # noqa: F811
     given = *options("own"), "--checkpoint.enable"
     job = run("--elastic", "--local-hosts=1", SCRIPT, "healthy", *given)

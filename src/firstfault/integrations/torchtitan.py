@@ -49,20 +49,36 @@ class Trainer(train.Trainer):  # type: ignore[misc]
         loss = super().forward_backward_step(**batch)
         self._passes_left -= 1
         if not self._passes_left:
-            self._attempt.reduce()  # torchtitan then clips, and steps its optimizers
+            self._reduce()  # torchtitan then clips, and steps its optimizers
         return loss
+
+    def _reduce(self) -> None:
+        """A router's bias moves by the tokens of the whole step, and so of every replica."""
+        counts = [each.clone() for each in self._routed]
+        self._forget_routed()  # twins would otherwise take one replica's, as of any buffer
+        self._attempt.reduce(sums=counts)
+        for each, total in zip(self._routed, counts, strict=True):
+            each.copy_(total)
+
+    def _forget_routed(self) -> None:
+        for each in self._routed:
+            each.zero_()
 
     def train(self) -> None:
         job, config = self.job, self.job_config
         stream = job.stream(self._own_loader())
         shared = *self.model_parts, *self.optimizers, *self.lr_schedulers
         job.track(*shared, own=[stream, self._seen])
+        layers = (each for part in self.model_parts for each in part.modules())
+        balanced = (each for each in layers if getattr(each, "load_balance_coeff", None))
+        self._routed = [each.tokens_per_expert for each in balanced]
         batches = self.batch_generator(stream)
         for step in job.steps(config.training.steps, manual=True):
             self.step, self._attempt = step.number + 1, step
             self._passes_left: int = self.gradient_accumulation_steps
             self.gc_handler.run(self.step)
             with step:
+                self._forget_routed()  # by a validation, or by an attempt that was dropped
                 self.train_step(batches)
             if config.validation.enable and step.committed:
                 self._validate_if_due()

@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 from megatron.core.utils import get_model_config
 
 from firstfault.integrations.megatron.passes import ForwardStep, Passes
-from firstfault.torch import Training
+from firstfault.torch import Counts, Training
 from firstfault.torch.state.tracked import Stateful
 
 
@@ -50,10 +50,14 @@ def train(
         pauses = [chunk.no_sync for chunk in chunks]
         config.no_sync_func = pauses if pauses[1:] else pauses[0]
     options |= {"micro_batch_size": micro_batch_size, "seq_length": seq_length}
-    passes.track(scheduler, track)
+    trained: Any = Counts(samples=None)  # since a rerun's batches may have another size
+    passes.track(scheduler, [*track, trained])
+    passes.weights.gather_for_saves()
 
     def samples() -> int:
-        return first_sample + job.batches * passes.size
+        """A checkpoint of 0.4.0 has only its batches."""
+        known: int | None = trained.samples
+        return first_sample + (job.batches * passes.size if known is None else known)
 
     def batches() -> int:
         asked = global_batch_size(samples()) if callable(global_batch_size) else global_batch_size
@@ -65,13 +69,14 @@ def train(
     def run() -> Iterator[Result]:
         while step := job.begin(steps - first_step, global_batches=batches()):
             total = batches()  # a process that has just joined has a later state than it asked with
-            if not passes.attempt(step, samples(), forward_step, data, **options):
+            if not passes.attempt(step, before := samples(), forward_step, data, **options):
                 continue
             tokens, losses = passes.finish(total)
             _, norm, _ = optimizer.step()
             optimizer.zero_grad()
             if scheduler:
                 scheduler.step(increment=total * passes.size)
+            trained.samples = before - first_sample + total * passes.size
             passes.end(step)
             yield Result(first_step + step.number + 1, samples(), losses, tokens, norm)
         passes.weights.gather()

@@ -4,7 +4,8 @@ Between steps, only its own shard of them is current. So that shard is the state
 compare, copy and save, and each attempt gathers the rest.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Any
 
 import torch
@@ -36,6 +37,16 @@ class Weights:
     def gather(self) -> None:
         for chunk in self._chunks if self._are_sharded else ():
             chunk.start_param_sync(force_sync=True)
+
+    def gather_for_saves(self) -> None:
+        """A script may save within its loop or after a `break`, with all of a replica's ranks."""
+
+        def whole(plain: Callable[..., Any], *arguments: Any, **options: Any) -> Any:
+            self.gather()
+            return plain(*arguments, **options)
+
+        for module in (chunk.module for chunk in self._chunks if self._are_sharded):
+            module.sharded_state_dict = partial(whole, module.sharded_state_dict)
 
     def restore_hooks(self) -> None:
         for chunk in self._chunks if self._are_sharded else ():

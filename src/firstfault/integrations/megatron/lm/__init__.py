@@ -3,7 +3,8 @@
 Megatron-LM sees one replica as its world, and so asks that for all of a step's microbatches. The
 schedule that it is given runs only this replica's share, and returns with the job's gradients.
 
-arguments    what is refused
+arguments    what is refused, and the defaults that go by the number of ranks
+origin       the replicas and the checkpoint that the job began with
 reading      any microbatch by its number, fetched ahead
 loop         steps, and the jump to a later iteration
 evaluation   divided among the replicas
@@ -23,6 +24,7 @@ from megatron.training import global_vars, training
 from firstfault.integrations import check_hooks, world
 from firstfault.integrations.megatron.lm import arguments
 from firstfault.integrations.megatron.lm.loop import HOOKS, Loop
+from firstfault.integrations.megatron.lm.origin import Origin
 from firstfault.integrations.together import Together
 from firstfault.job.topology import Topology
 from firstfault.rank.run_folder import Assignment
@@ -54,6 +56,8 @@ def make_elastic(
         place = Path(folder or tempfile.mkdtemp()).absolute()
         together = Together(place, checkpoint_steps)
         arguments.check(args, has_folder=bool(folder))
-        Loop(together, args).install()
+        origin = Origin.of(together, args)
+        arguments.widen_default_batches(args, origin.replicas)
+        Loop(together, args, origin).install()
 
     global_vars.set_args = join

@@ -1,8 +1,12 @@
-"""Refuses the arguments of Megatron-LM's loop that cannot be honoured."""
+"""Refuses the arguments of Megatron-LM's loop that cannot be honoured, and mends its defaults."""
 
+import argparse
 from typing import Any
 
+from megatron.core import package_info
+
 from firstfault.integrations import check_settings
+from firstfault.torch import RefusalError
 
 _REFUSED = {
     "`firstfault stop` ends a job, with a checkpoint": (
@@ -37,6 +41,11 @@ _REFUSED = {
 
 
 def check(args: Any, has_folder: bool) -> None:
+    if (package_info.MAJOR, package_info.MINOR) >= (0, 21):  # which keeps its place elsewhere
+        raise RefusalError(
+            f"firstfault does not support megatron-core {package_info.__version__}; install "
+            "'megatron-core<0.21'"
+        )
     refused = {
         f"--{name.replace('_', '-')} ({why})": getattr(args, name, None)
         for why, names in _REFUSED.items()
@@ -49,3 +58,16 @@ def check(args: Any, has_folder: bool) -> None:
     refused["no --save, and no make_elastic(checkpoints=...)"] = not has_folder
     check_settings("Megatron-LM", refused)
     args.rerun_mode = "disabled"  # firstfault's own checks on numbers take its place
+
+
+def widen_default_batches(args: Any, replicas: int) -> None:
+    """They have a microbatch for each data-parallel rank, and Megatron saw only one replica's."""
+    parser = argparse.ArgumentParser(add_help=False, allow_abbrev=False)
+    parser.add_argument("--global-batch-size")
+    parser.add_argument("--eval-global-batch-size")
+    given, default = parser.parse_known_args()[0], args.micro_batch_size * args.data_parallel_size
+    if given.global_batch_size or args.global_batch_size != default:
+        return
+    args.global_batch_size *= replicas
+    if not given.eval_global_batch_size and getattr(args, "eval_global_batch_size", 0) == default:
+        args.eval_global_batch_size = args.global_batch_size

@@ -9,6 +9,7 @@ import shutil
 import time
 from collections.abc import Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -20,7 +21,7 @@ from megatron.core import parallel_state
 from megatron.core.pipeline_parallel import get_forward_backward_func
 
 from firstfault.integrations.megatron.lm import reading
-from firstfault.integrations.megatron.lm.replica import from_first_rank
+from firstfault.integrations.megatron.lm.replica import found_by_first_rank
 from firstfault.integrations.together import LONG_S, Together
 
 POLL_S = 0.02
@@ -64,13 +65,13 @@ class Evaluation:
             schedule = get_forward_backward_func()
             return _gathered(schedule(data_iterator=data, num_microbatches=len(own), **options))
 
-        with self._together.job.long_section(LONG_S):
-            members, replica = self._members, self._together.job.replica
-            parts = [members.index(replica)] if replica in members else []
-            reports = compute(parts, len(members)) if members else compute([0], 1)
-            if members:
-                others, missing = from_first_rank(None if dist.get_rank() else self._swap(reports))
-                reports = reports + others + compute(missing, len(members))
+        members, replica = self._members, self._together.job.replica
+        parts = [members.index(replica)] if replica in members else []
+        reports = compute(parts, len(members)) if members else compute([0], 1)
+        if members:
+            with self._together.job.long_section(LONG_S):  # a hang in a pass gets no such time
+                others, missing = found_by_first_rank(partial(self._swap, reports))
+            reports = reports + others + compute(missing, len(members))
         device = torch.cuda.current_device()
         rows = {n: torch.tensor([r[n] for r in reports], device=device) for n in reports[0]}
         return [{name: each[at] for name, each in rows.items()} for at in range(len(reports))]

@@ -25,6 +25,7 @@ from firstfault.integrations import check_settings, world
 from firstfault.integrations.megatron.lm import reading
 from firstfault.integrations.megatron.lm.evaluation import Evaluation
 from firstfault.integrations.megatron.lm.logs import Logs
+from firstfault.integrations.megatron.lm.origin import Origin
 from firstfault.integrations.megatron.lm.replica import one_first
 from firstfault.integrations.megatron.lm.saves import Saves
 from firstfault.integrations.megatron.passes import Passes
@@ -65,8 +66,9 @@ class Progress(Uncompared):
 
 
 class Loop:
-    def __init__(self, together: Together, args: Any) -> None:
+    def __init__(self, together: Together, args: Any, origin: Origin) -> None:
         self._together, self._job, self._args = together, together.job, args
+        self._origin = origin
         self._logs, self._saves = Logs(together, args), Saves(together, args)
         self._step: Step | None = None  # that has begun
         self._has_ended = False
@@ -114,11 +116,14 @@ class Loop:
         self._evaluation = Evaluation(self._together, args, self._passes.group)
         self._progress = progress = Progress(args)
         self._passes.track(given["opt_param_scheduler"], [progress])
-        self._saves.check_none_is_newer(progress.iteration)
+        if args.load and not self._origin.is_in(args):
+            self._saves.check_none_is_newer(progress.iteration)
         get_timers()("interval-time", log_level=0).start()  # as Megatron-LM's loop leaves it
         while self._begin():
             get_timers()("interval-time").stop()
             self._passes.weights.restore_hooks()
+            if args.check_weight_hash_across_dp_replicas_interval:  # as its loop begins
+                self._passes.weights.gather()
             given["config"].no_sync_func = None
             self._go_to_the_jobs_iteration()
             with suppress(_Leave):

@@ -4,20 +4,35 @@ Its first rank takes its turn as for any file, and tells the others whether they
 """
 
 from collections.abc import Callable
+from datetime import timedelta
+from functools import cache
 from typing import Any, BinaryIO, TypeVar
 
 import torch.distributed as dist
 
 from firstfault.integrations.together import Together
 
+PATIENCE = timedelta(days=1)  # it is for firstfault to say when a wait is a hang
+
 T = TypeVar("T")
 Act = Callable[[str], object]
 
 
+@cache
+def _patient_group() -> Any:
+    """Its ranks wait for files. Megatron may shorten the time-out of each group that it knows."""
+    return dist.new_group(backend="gloo", timeout=PATIENCE)
+
+
 def from_first_rank(value: Any) -> Any:
     values = [value]
-    dist.broadcast_object_list(values, src=0)
+    dist.broadcast_object_list(values, src=0, group=_patient_group())
     return values[0]
+
+
+def found_by_first_rank(find: Callable[[], Any]) -> Any:
+    _patient_group()  # which all ranks make together, before the first keeps them waiting
+    return from_first_rank(None if dist.get_rank() else find())
 
 
 def as_a_whole(lead: Callable[[Act], object], act: Act) -> None:
@@ -40,6 +55,5 @@ def one_first(together: Together, name: str, build: Callable[[], T]) -> T:
 
         together.job.write(together.folder / "built" / name, write, once=False)
 
-    if not together.has_begun:
-        as_a_whole(lead, lambda _: built.append(build()))
+    as_a_whole(lead, lambda _: built.append(build()))
     return built[0] if built else build()

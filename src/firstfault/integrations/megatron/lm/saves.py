@@ -31,7 +31,7 @@ class Saves:
     def check_none_is_newer(self, iteration: int) -> None:
         """Or a run under torchrun would be lost, and its checkpoints overwritten."""
         folder = self._args.load
-        if folder and (latest := _latest(folder)) > iteration and not _is_ours(folder, latest):
+        if (latest := latest_in(folder)) > iteration and not _is_ours(folder, latest):
             raise RefusalError(
                 f"--load has iteration {latest}, which was trained without firstfault, whose own "
                 f"checkpoints end at {iteration}; to go on from {latest}, move "
@@ -40,7 +40,7 @@ class Saves:
 
     def _lead(self, iteration: int, save_in: Act) -> None:
         folder, together = self._args.save, self._together
-        before = _latest(together.placed(folder))
+        before = latest_in(together.placed(folder))
 
         def fill(draft: Path) -> None:
             is_there = _is_ours(together.placed(folder), iteration, together.lineage)
@@ -51,7 +51,7 @@ class Saves:
         together.write(folder, fill)
         interval = getattr(self._args, "save_retain_interval", None)
         old = _folder_of(together.placed(folder), before)
-        is_replaced = 0 < before < iteration == _latest(together.placed(folder))
+        is_replaced = 0 < before < iteration == latest_in(together.placed(folder))
         if interval and is_replaced and before % interval and not old.is_symlink():
             together.remove(old)
 
@@ -63,7 +63,7 @@ class Saves:
             self._args.save = folder
 
 
-def _latest(folder: str | Path) -> int:
+def latest_in(folder: str | Path) -> int:
     with suppress(FileNotFoundError, ValueError):  # it may say "release"
         return int(Path(get_checkpoint_tracker_filename(folder)).read_text())
     return 0
