@@ -64,6 +64,8 @@ def _described(info, seen):
         return [_described(each, seen) for each in info]
     if isinstance(info, msgspec.inspect.Field):
         default = info.default if isinstance(info.default, int | float | str) else None
+        if info.name == "rules_version":  # which is always written, and is a version of its own
+            default = None
         return [info.encode_name, info.required, default, _described(info.type, seen)]
     if isinstance(info, msgspec.inspect.UnionType):
         return sorted(json.dumps(_described(each, seen)) for each in info.types)
