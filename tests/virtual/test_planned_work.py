@@ -284,3 +284,8 @@ def test_a_move_restarts_no_replica_on_the_host_that_has_just_made_it_sit_out(ki
     outcome, _ = played(work, trouble, timing=LONG_STEPS, duration_s=130)
     assert [each.hosts for each in outcome.verdicts] == [["h7"]]
     assert outcome.restarts == {0: 1, 3: 1} and {"h0", "h6", "h7"}.isdisjoint(outcome.final.hosts)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the job is not yet known to train")
+def test_an_eviction_just_after_the_jobs_first_step_goes_in_turn_too():
+    played(fault("maintenance", "h0", "h2", at_s=0.005))
