@@ -238,6 +238,14 @@ def test_nor_does_an_edit_of_a_buffer_in_a_round_whose_length_is_known():
     assert not spoils(lambda _, buffer: buffer.fill_(1), told=True)
 
 
+def test_a_gradient_that_is_set_by_hand_is_watched_though_its_weight_is_frozen():
+    model = torch.nn.Linear(2, 2, bias=False).requires_grad_(False)
+    work = Work([Round((0, 1))], 0, State([model], []), POSITION, dict)
+    for batch in next(Step(0, 0, {}, int, int, int, work).rounds()):
+        model.weight.grad = torch.full([4], batch + 1.0).view(2, 2)
+    assert work.is_spoiled
+
+
 def test_a_round_gives_its_batches_only_once():
     replica = Replica(Script.draw(random.Random(0)))
     work = Work([Round((0, 1))], 0, replica.state, POSITION, dict)

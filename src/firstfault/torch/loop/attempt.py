@@ -7,9 +7,10 @@ import torch
 
 from firstfault.torch.loop.apart import Rooms
 from firstfault.torch.loop.commit import CommitPoint
+from firstfault.torch.loop.dealer import Dealer
 from firstfault.torch.loop.inputs import Inputs, Repeat
 from firstfault.torch.loop.work import Round, Work, seed_for
-from firstfault.torch.state import digests
+from firstfault.torch.state import data_ranks, digests
 from firstfault.torch.state.randomness import Randomness
 from firstfault.torch.transport.runtime import Runtime
 
@@ -86,8 +87,16 @@ class Attempt:
         point = self._point
         if point.dealer:
             rounds = point.dealer.rounds(batches) or [Round(())]
-            self.work = Work(rounds, seed, self._state, self._position, self._rooms)
+            own = self._own_seed(seed, point.dealer)
+            self.work = Work(rounds, own, self._state, self._position, self._rooms)
             self.work.is_checked = is_checked or point.course.is_check_due(point.checkpoint_steps)
+
+    def _own_seed(self, seed: int, dealer: Dealer) -> int | str:
+        if dealer.seed_places is None:
+            state, operations = self._state, self._position.operations()
+            dealer.seed_places = data_ranks.seed_places(state.modules, state.parameters())
+            self._position.count_afresh(operations)  # a joiner's twins have done that long ago
+        return f"{seed} {dealer.seed_places}" if any(dealer.seed_places) else seed
 
     def begin_passes(self) -> None:
         if self.work is not None and (dealer := self._point.dealer):

@@ -39,13 +39,13 @@ class Edits:
         )
         self._differences: list[torch.Tensor] = []
 
-    def watch(self, parameters: Sequence[torch.Tensor]) -> None:
+    def watch(self, parameters: Sequence[torch.Tensor], carriers: Sequence[torch.Tensor]) -> None:
         """As each batch but the first begins."""
         self._look_at_all()
-        for each in parameters:
+        flat = {_storage(each.grad) for each in carriers}
+        for each in (each for each in parameters if each not in self._marks):
             # An optimizer's slice of a weight may have a slice of a buffer for its gradient.
-            is_its_own = each.grad is not None and (each.requires_grad or each.grad._base is None)
-            if is_its_own and each not in self._marks:
+            if each.grad is not None and (each.requires_grad or _storage(each.grad) not in flat):
                 self._marks[each] = self._mark(each)
 
     def before_backward(self, parameter: torch.Tensor) -> None:
@@ -113,6 +113,10 @@ class Edits:
         content = _hash(part) if self._is_exact else _sample(part)
         is_view = gradient._base is not None  # whose version rises with those of the other views
         return _Mark(id(gradient), 0 if is_view else gradient._version, content)
+
+
+def _storage(gradient: torch.Tensor) -> int | None:
+    return None if gradient.is_sparse else skeleton.local(gradient).untyped_storage().data_ptr()
 
 
 def _hash(part: torch.Tensor) -> checksums.Checksum:

@@ -12,6 +12,11 @@ def _groups_of(module: Any) -> Iterator[Any]:
     return filter(None, [state._fsdp_param_group] if groups is None else groups)
 
 
+def meshes(module: Any) -> list[Any]:
+    """Over which it shards and replicates. They lack any dimension of tensor parallelism."""
+    return [group.mesh_info.mesh for group in _groups_of(module)]
+
+
 def gathered(module: Any) -> list[torch.Tensor]:
     """What a backward pass reaches in place of FSDP2's parameters, once a forward pass has run."""
     parts = (each for group in _groups_of(module) for each in group.fsdp_params)

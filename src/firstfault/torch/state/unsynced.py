@@ -41,6 +41,12 @@ def _note_pass(wrapper: DistributedDataParallel, _: object) -> None:
         _synced[wrapper] = wrapper.require_backward_grad_sync
 
 
+def groups_of(parameters: Collection[torch.Tensor]) -> list[Any]:
+    """Over which wrappers average any of those."""
+    ours = set(parameters)
+    return [each.process_group for each in _wrappers if not ours.isdisjoint(each.parameters())]
+
+
 def is_averaging() -> bool:
     """Whether any wrapper does, in the backward pass of its latest forward pass."""
     return any(_synced.values())
