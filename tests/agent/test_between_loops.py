@@ -4,10 +4,8 @@ import pytest
 
 from tests.agent.driver import Driver
 
-IS_NOT_LATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="that thread stops too")
 
-
-@pytest.mark.parametrize("state", ["running", pytest.param("finished", marks=IS_NOT_LATE)])
+@pytest.mark.parametrize("state", ["running", "finished"])
 def test_a_rank_that_is_suspended_between_loops_is_reported(state):
     """Coordinators let a replica sit out only for a rank that its heartbeat lists as late."""
     driver = Driver.training()

@@ -455,10 +455,7 @@ def test_failed_pings_of_a_host_that_is_heard_show_nothing_while_its_kernel_answ
     assert site.after(1.0) == (1,)
 
 
-OUTNUMBERED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a later point passes")
-
-
-@pytest.mark.parametrize("point", [1, pytest.param(3, marks=OUTNUMBERED)])
+@pytest.mark.parametrize("point", [1, 3])
 def test_a_replica_stays_while_it_waits_for_a_twin_that_has_not_come(point):
     """The third waits for that twin too. One that has just rejoined may do so at a later point."""
     site = Site(dp=3)

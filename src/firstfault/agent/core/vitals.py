@@ -138,7 +138,7 @@ class Vitals:
 
     def _late(self, number: int, rank: _Rank, doing: Doing, now_s: float) -> Late | None:
         at, limits = rank.at, self._limits
-        if at.state == "finished":
+        if at.state == "finished" and not at.suspended:  # which cannot hear of a further loop
             return None
         # The allowance for loading does not cover waiting for other ranks.
         allowed_s = 0.0 if at.state == "loading" and doing == "across" else at.allowed_s

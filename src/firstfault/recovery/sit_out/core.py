@@ -305,7 +305,7 @@ class SitOuts:
             for replica, trouble in troubles.items()
             if replica not in self._state.replicas.unproven  # one that joins has run no passes
             for part, late in trouble.first_late("across")
-            if self._twins.is_behind(part, late)
+            if self._twins.is_behind(part, late) and not self._twins.is_awaiting(part, late)
         }
         if len(behind) != 1:
             self._behind = None

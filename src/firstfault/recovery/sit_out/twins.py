@@ -79,6 +79,16 @@ class Twins:
         is_sampled = part.duty.replica in self._shard(late.rank).replicas
         return self._is_outnumbered(part.duty, late.rank, unsampled=not is_sampled)
 
+    def is_awaiting(self, part: Part, late: Late) -> bool:
+        """Whether a twin has yet to come to its point, so that none can have got through there."""
+        spot, number = _spot(part.duty, late.rank), self._state.topology.shard(late.rank)
+        first, said = self._first_beside(number), self._shard(late.rank).replicas
+        return any(
+            _spot(duty, rank + number - first) < spot
+            for duty, rank in self._twins(first)
+            if duty.replica in said and not duty.waits_across
+        )
+
     def _is_outnumbered(self, duty: Duty, rank: int, unsampled: bool = False) -> bool:
         spots, spot = self._shard(rank).spots, _spot(duty, rank)
         if not spots or spots[-1] <= spot:
