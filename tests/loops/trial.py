@@ -207,20 +207,24 @@ class Trial:
     def check_few_repeats(self, forwards, overflown):
         """Each twin repeats one batch as a loop begins, and one twin does after a checkpoint.
 
+        It repeats that first batch once more with its own `Counts`, if it has one and no loader.
         From five replicas on, two may run one batch there instead, as a control.
         Any more takes a fault, or a false alarm that the log names.
         """
         recipe, checks = self.recipe, [note for note in forwards if note.is_a_check]
         firsts = [0, *(recipe.epoch_end(epoch) for epoch in range(recipe.epochs - 1))]
         saved = *range(0, recipe.steps, recipe.checkpoint_steps), *(n + 1 for n in firsts[1:])
-        calibrated = (next(n for n in count(first) if n not in overflown) for first in firsts)
+        calibrated = [next(n for n in count(first) if n not in overflown) for first in firsts]
         due = dict.fromkeys(saved, 1) | dict.fromkeys(calibrated, math.inf)
         passes = Counter((note.number, note.process) for note in checks)
         twins = Counter(number for number, _ in {(note.number, note.replica) for note in checks})
         for number in saved if recipe.replicas >= 5 else ():
             if len({note.batch for note in checks if note.number == number}) == 1:
                 due[number] = max(due[number], 2)
-        more = {number for (number, _), times in passes.items() if times > 1}
+        recounted = calibrated if recipe.opens_files and recipe.data == "own generator" else ()
+        more = {
+            number for (number, _), times in passes.items() if times > 1 + (number in recounted)
+        }
         more = (
             more | {number for number in twins if twins[number] > due.get(number, 0)}
         ) - overflown

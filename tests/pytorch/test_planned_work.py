@@ -72,8 +72,8 @@ note(gap=gap, each_once=used == [*range(len(used))], replicas=job.replicas)
 
 
 class Operated:
-    def __init__(self, run, folder, *arguments, hosts=2, spares=5, standby=1):
-        self.folder, path = folder, script(folder, TOP + dedent(SCRIPT))
+    def __init__(self, run, folder, *arguments, hosts=2, spares=5, standby=1, text=SCRIPT):
+        self.folder, path = folder, script(folder, TOP + dedent(text))
         (folder / "notes").touch()
         (folder / "enough").unlink(missing_ok=True)
         flags = f"--local-hosts={hosts}", f"--spares={spares}", f"--standby={standby}"

@@ -60,6 +60,28 @@ def test_a_later_loop_may_still_read_by_replica(replicas):
     assert (job.failed, job.losers, job.memory.unverified) == (set(), set(), summary.DIFFER)
 
 
+@pytest.mark.parametrize("same_lines", [False, True])
+@pytest.mark.parametrize("hard", [0.01, 10.0, 40.0])
+def test_and_then_a_hard_batch_is_not_replaced_by_the_other_replicas(hard, same_lines):
+    job = Job(2, has_matched_here=same_lines)
+    for _ in range(30):
+        job.train()
+    job.compute = lambda by, *_: hard if by else -1.0
+    next_loop(job)
+    assert job.train() == {0: -1.0, 1: hard}
+    assert (job.losers, job.memory.unverified) == (set(), summary.DIFFER)
+
+
+@pytest.mark.parametrize("replicas", [2, 3, 5])
+def test_nor_is_it_in_a_loop_that_was_too_noisy_to_show_whose_data_it_reads(replicas):
+    job = Job(replicas, lambda by, *_: 1 + by / 10, noise=0.15, calibrates=False)
+    for _ in range(30):
+        job.train()
+    assert job.memory.unverified == summary.VARIES
+    job.compute = lambda by, *_: 20.0 if by == 1 else 1 + by / 10
+    assert (job.train()[1], job.losers) == (20.0, set())
+
+
 def test_but_a_process_that_joins_between_two_epochs_and_differs_is_not_applied():
     job = Job(2, broken(1.5, 1), has_matched_here=True)
     job.new = {1}

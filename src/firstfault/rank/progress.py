@@ -62,7 +62,7 @@ class Progress(Struct, frozen=True, array_like=True, gc=False):
     sums_through_host: bool = False  # though its gradients are on a GPU. One twin says so for all
     shadows: bool = False  # it has no seat, and is not known to have more to do in this step
     attempt_s: float = 0.0  # as `step_computed_s`, for the latest passes that it has ended
-    by_batch: bool = False  # its script reads data by the batch's number, whichever replica it is
+    by_batch: bool = False  # any replica can train any batch of its loop
     kept: tuple[int, ...] = ()  # the steps that a rollback may name, the latest first
     may_thin: bool = (
         False  # it may delete the checkpoints that it tells of, unless a look marks them

@@ -25,7 +25,7 @@ STEPS_TO_TELL = 8  # by then its replicas have been compared on one batch, and h
 
 _OWN_DATA = (
     "nothing shows that any replica can train any batch, so samples might be skipped or trained "
-    "twice; use global_batches, or read data only by step.batch, with no stream or loader in own="
+    "twice; use global_batches, or read data only by step.batch, with no place in the data in own="
 )
 
 
@@ -132,12 +132,7 @@ class Resizing:
         return any(state.replicas.sitting[each].reason == WITHDRAWN for each in out)
 
     def _can_be_dealt_anew(self) -> bool:
-        """A job with standbys has been refused at its start, unless it can.
-
-        One that has shrunk until it has no twins showed it before that, and cannot again.
-        """
+        """As the ranks have found in the loop that runs. They refuse a later one that cannot."""
         state, beats = self._state, self._roster.beats
-        if state.job.standby or state.view.size == lcm(state.job.ep, state.job.shard):
-            return True
         told = (beats[host] for host in state.places if host in beats)
-        return any(each.keeps_batch or each.by_batch for each in told)
+        return any(each.by_batch for each in told)

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from firstfault.rank import seats
 from firstfault.rank.driver import effects
 from firstfault.torch.checkpoints.saving import Checkpoints
-from firstfault.torch.checks import division, standby
+from firstfault.torch.checks import division, own_data
 from firstfault.torch.checks.clipping import Probes
 from firstfault.torch.checks.guards import Guards
 from firstfault.torch.checks.same_data import SameData, SameItems
@@ -44,6 +44,7 @@ class Ask(IntFlag):
     NO_SHADOW = 16  # none can be counted on to confirm a gradient
     SAVE = 32  # a save in slices has failed, so this step is to be saved
     SAVE_WHOLE = 64  # by one replica
+    OWN_DATA = 128  # not any replica can train any batch, which one stage alone may have seen
 
 
 class Reports:
@@ -66,7 +67,7 @@ class Reports:
         self._place, self._guards, self._probes = place, guards, probes
         self._saves, self._first_step = saves, point.course.step
         self._voted = -1, 0  # the steps that this process has just decided, and that vote's flags
-        self._has_said_so = False
+        self._by_batch: bool | None = None  # as published in this loop
         self.same_items = SameItems(self._state.own, runtime.topology.shards)
 
     def draw_as_before_the_restart(self) -> None:
@@ -93,6 +94,7 @@ class Reports:
         asks = Ask.STOP * point.is_to_stop | Ask.REFUSE * is_refusing
         if point.numbers.wants_a_control(course.step, course.seats_now(self._runtime.job)):
             asks |= Ask.CONTROL
+        asks |= Ask.OWN_DATA * bool(course.own_data)
         asks |= Ask.NO_SHADOW * (not point.numbers.trusts_shadows)
         asks |= (0, Ask.SAVE, Ask.SAVE_WHOLE)[self._checkpoints.slicing.again]
         return asks | Ask.NO_CONTROL * bool(self._state.own.streams)
@@ -173,7 +175,9 @@ class Reports:
         view, is_saved = self._runtime.driver.view, self._checkpoints.has_begun(step.number)
         if record := point.numbers.decided(is_saved):
             self._checkpoints.note_next(view, step.number, record)
-        self._note_trust(step)
+        course.asks_for_size |= division.was_asked_for()
+        course.asks_for_batch = course.asks_for_batch or step.batch_was_asked_for
+        self._note_trust(decided, step)
         reports = dict(zip(decided.members, average.reports, strict=True))
         left_out = [replica for replica, report in reports.items() if report.place.is_left_out]
         if self._runtime.replica not in left_out:
@@ -182,8 +186,6 @@ class Reports:
             self._state.own.put_back()
         places = {replica: each.place for replica, each in reports.items() if each.place.counts}
         self.same_items.compare([p.items for p in places.values()], not point.numbers.unverified)
-        course.asks_for_size |= division.was_asked_for()
-        course.asks_for_batch = course.asks_for_batch or step.batch_was_asked_for
         if totals := {report.place.total for report in average.reports} - {0}:
             course.total = min(totals) if course.total_in_doubt else course.total
             course.total_in_doubt = ""
@@ -249,22 +251,25 @@ class Reports:
             return "refused"
         return "asked" if decided.flags & Ask.STOP else None
 
-    def _note_trust(self, step: Step) -> None:
-        course, numbers, runtime = self._point.course, self._point.numbers, self._runtime
-        course.is_trusted = numbers.is_trusted
+    def _note_trust(self, decided: effects.Decided, step: Step) -> None:
+        course, numbers, job = self._point.course, self._point.numbers, self._runtime.job
+        course.is_trusted, own = numbers.is_trusted, self._state.own
+        if course.own_data is None or course.matched_in != course.loop:
+            script = own_data.Script(
+                has_a_global_batch=bool(self._point.dealer),
+                # Only a replica's first stage need read it.
+                may_read_by_batch=step.batch_was_asked_for or self._runtime.topology.shards > 1,
+                has_lost_its_twins=job.at_size(decided.size).dp == 1 < job.dp,
+            )
+            course.own_data = own_data.judge(course.own_data, numbers, own, script)
         if numbers.is_verified:
-            self._say_if_it_reads_by_batch(step)
             course.matched_in = course.loop
-        elif runtime.job.standby and course.matched_in != course.loop:
-            may_read_it = step.batch_was_asked_for or runtime.topology.shards > 1
-            standby.check_unverified(numbers.unverified, may_read_it or bool(course.asks_for_batch))
-
-    def _say_if_it_reads_by_batch(self, step: Step) -> None:
-        """Its twins give the same gradient for a batch. A resize needs that, and no own data."""
-        own, asks = self._state.own, step.batch_was_asked_for or self._point.course.asks_for_batch
-        if not self._has_said_so and asks and not (own.streams or own.bare):
-            self._has_said_so = True
-            self._runtime.position.publish(by_batch=True)
+        if decided.flags & Ask.OWN_DATA and not course.own_data:
+            course.own_data = own_data.IN_ANOTHER_RANK
+        own_data.check(course, own, job, decided.size)
+        if self._by_batch != (by_batch := course.own_data == ""):
+            self._by_batch = by_batch
+            self._runtime.position.publish(by_batch=by_batch)
 
     def renew_last(self, step: Step | None) -> None:
         """The lines after the loop may read it, and this process may have missed the job's last."""
