@@ -106,6 +106,7 @@ These twenty decisions shape the product most.
 - [A host tests itself, and a comparison convicts nobody](a-host-tests-itself.md)
 - [The first run on a GPU](the-first-run-on-a-gpu.md)
 - [A standby shares or shadows](a-standby-shares-or-shadows.md)
+- [Whether any replica can train any batch](any-replica-any-batch.md)
 - [Where a healthy step's time goes](where-a-healthy-step-goes.md)
 - [Fused checks](fused-checks.md)
 - [The passes of the checks](the-passes-of-the-checks.md)

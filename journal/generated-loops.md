@@ -72,7 +72,7 @@ Each ran by itself on three cores of a busy machine, at `d29247be`. None trained
 
 The second bug needs the first, as far as we saw. The heartbeats had replica 1 at point 0 and not late, replica 0 waiting across replicas at point 1, and replica 2, which had just rejoined, waiting at point 3. `_left_behind` took point 3 for having got through, and ignored the twin that had not come. We did not trace why the two points differ. The restart that followed is [by design](../docs/state.md) for a bare loader.
 
-In a copy of the source, we had `Vitals._late` pass over a finished rank only if it is not suspended. The seed then agreed, and in the job of two the suspended replica sat out and came back. That came too late for this release, and we did not try it after a script's last loop. The expected failures are `test_a_rank_that_is_suspended_between_loops_is_reported` and `test_a_replica_stays_while_it_waits_for_a_twin_that_has_not_come`.
+In a copy of the source, we had `Vitals._late` pass over a finished rank only if it is not suspended. The seed then agreed, and in the job of two the suspended replica sat out and came back. That came too late for this release, and we did not try it after a script's last loop. Both have since been fixed: [the first](bugs/recovery/suspended-between-loops.md), and [the second](bugs/recovery/a-waiting-replica-was-left-behind.md).
 
 **910039.** The flat buffers were a wrong guess: the loop does the same without them. Its gradient's norm leaps from 0.2 to 8 in two steps, just as the twin sits out. A log in `_follow_the_only_flag`, in the run without them, showed scores of 7 to 15 at steps 2 and 3, against a limit of 5. With no twin to test it, the replica computes such a batch once more. [The manual](../docs/numbers.md#what-a-test-finds) had the screen, and now has that second try too. `_check_nothing_redone` excuses only the repeats of a twin's batch, so this seed still fails it.
 
