@@ -1,6 +1,6 @@
 # An `ExportableState` that keeps its state under `args` was not restored
 
-**Found by** an independent model tester (a lead of the trainers area).
+**Found by** an independent model tester (scripts2-11).
 
 **How it showed.** After a kill, the spare differed from its twins and was blamed.
 

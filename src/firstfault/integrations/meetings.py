@@ -52,7 +52,7 @@ class Meetings:
     def __init__(self, roll: Roll, leads: Callable[[], bool], folder: Path) -> None:
         self._roll, self._leads, self._folder = roll, leads, folder
         self.place: Callable[[], Place | None] = lambda: BEFORE  # None within a pass
-        self._has_begun = False
+        self._has_begun = self._has_left = False
         self._rounds: defaultdict[str, dict[int, list[str]]] = defaultdict(dict)  # records' names
         for left in folder.glob(f"at.{roll.own}.*"):  # by the process that this one replaces
             left.unlink(missing_ok=True)
@@ -85,14 +85,24 @@ class Meetings:
                 shutil.rmtree(earlier, ignore_errors=True)
         self._has_begun = True
 
+    def leave(self) -> None:
+        """This process has failed, so none is to wait for it while it tidies up."""
+        self._has_left = True
+        with suppress(OSError):
+            self._put(self._folder / f"at.{self._roll.own}.its-end", [])
+
     def count_afresh(self) -> None:
         """This process is about to run again some hooks that it has run."""
         self._rounds.clear()
 
     # One meeting.
 
+    @property
+    def _is_alone(self) -> bool:
+        return self._has_left or _is_alone.get()
+
     def _here(self, what: str) -> Place:
-        if (place := self.place()) is None and not _is_alone.get():
+        if (place := self.place()) is None and not self._is_alone:
             raise RefusalError(
                 f"firstfault cannot run a framework's script with {what} across ranks within a "
                 "training pass, since one replica may run several ranks' passes; take it out, or "
@@ -102,13 +112,13 @@ class Meetings:
 
     def _meet(self, place: Place, own_values: list[Any]) -> list[Any] | None:
         """All that were given. None if this process is alone, or is late and finds no record."""
-        if _is_alone.get():
+        if self._is_alone:
             return None
         roll, name = self._roll, self._next_name(place)
         members, lead = roll.members, roll.lead
         own = self._folder / f"at.{roll.own}.{name}"
         if is_awaited := roll.own in members:
-            self._leave(own, own_values)
+            self._put(own, own_values)
         try:
             for replica in _lead_first(members, lead):
                 if replica == roll.own:
@@ -141,7 +151,7 @@ class Meetings:
             with suppress(FileNotFoundError):
                 values += pickle.loads(theirs.read_bytes())
         if not self._is_overtaken(name):
-            self._leave(draft := self._folder / secrets.token_hex(8), values)
+            self._put(draft := self._folder / secrets.token_hex(8), values)
             with suppress(FileExistsError, FileNotFoundError):
                 (self._folder / name).hardlink_to(draft)
             draft.unlink(missing_ok=True)
@@ -180,7 +190,7 @@ class Meetings:
         except FileNotFoundError:
             return set()
 
-    def _leave(self, path: Path, value: Any) -> None:
+    def _put(self, path: Path, value: Any) -> None:
         self._folder.mkdir(parents=True, exist_ok=True)
         (draft := path.with_name(secrets.token_hex(8))).write_bytes(pickle.dumps(value))
         draft.replace(path)

@@ -101,6 +101,6 @@ class Exchanges:
         return torch.stack(parts).to(tensor.device)
 
     def _agree(self, value: T) -> T:
-        if not (self._fitting and self._fitting.is_level):
+        if not (self._fitting and self._fitting.is_level) or self._together.has_failed:
             return value
         return self._together.agree(value, self._trainer.fit_loop.total_batch_idx)

@@ -38,6 +38,14 @@ class LostFiles:
         name = xxhash.xxh3_64_hexdigest(os.fsencode(f"{self._together.lineage} {step} {note}"))
         self._together.settle(f"{self._notes_of(first_job)}/{name}", tuple(note))
 
+    def is_anothers(self, path: str, first_job: str) -> bool:
+        """A file that the job has not saved. A twin that is ahead may have, or a lost step."""
+        if not os.path.lexists(path):
+            return False
+        return all(
+            _Note(*e).path != path for e in self._together.settled(self._notes_of(first_job))
+        )
+
     def remove(self, named: Collection[str], first_job: str) -> None:
         """`named` are the files that the state knows of."""
         notes = defaultdict(list)

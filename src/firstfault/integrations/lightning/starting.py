@@ -32,6 +32,7 @@ class Starting:
         self._let_the_cli_save_again()
         if trainer.state.fn == "fit":
             trainer._checkpoint_connector._restore_modules_and_callbacks = self._resume
+            trainer.fit_loop.run = partial(self._fit, trainer.fit_loop.run)
             self._openings = self._watch_openings()
             loggers.on_leading = partial(self._openings.catch_up, self._keeping)
 
@@ -58,6 +59,14 @@ class Starting:
 
     def end_training(self) -> None:
         self._openings.end_epoch()
+
+    def _fit(self, plain: Callable[[], None]) -> None:
+        """Callbacks hear of an error before the strategy does, and may save on it."""
+        try:
+            plain()
+        except BaseException:
+            self._together.note_failure()
+            raise
 
     def _resume(self, path: Any = None, *more: Any, **options: Any) -> None:
         """The job's state takes its place. By a final one, Lightning would skip the job's loop."""

@@ -179,9 +179,12 @@ class Trainer(transformers.Trainer):  # type: ignore[misc]
         )
         self._progress.note_callbacks()
         self._together.meetings.place = self._meeting_place
-        return super().train(
-            None if self._together.has_begun else resume_from_checkpoint, None, *more, **options
-        )
+        resumed = None if self._together.has_begun else resume_from_checkpoint
+        try:
+            return super().train(resumed, None, *more, **options)
+        except BaseException:
+            self._together.note_failure()
+            raise
 
     def _is_the_latest(self, checkpoint: str) -> bool:
         folder = self._get_output_dir(None)
