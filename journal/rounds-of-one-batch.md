@@ -26,3 +26,11 @@ would have been carried for good. To refuse all carrying would have refused each
 
 **Cost.** A job that only adds has one more hook for each weight. One that edits runs a step twice, once, and has two more passes over its
 gradients for each batch. It needs no third copy, since earlier rounds lie in the buckets. A step with a second round sums nothing early.
+
+The hooks were timed on a busy CPU, with 100 tiny weights and 8 batches, so that little else counts. Each figure is a run's least time for a
+step. Nothing was timed on a GPU.
+
+| The script | 0.4.0 | Now |
+|---|---|---|
+| Only adds | 26, 29 and 26 ms | 29, 40 and 29 ms |
+| Masks a row after each pass | 32, 40 and 29 ms | 26, 30 and 26 ms |
