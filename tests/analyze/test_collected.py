@@ -41,7 +41,7 @@ def shown(verdict):
 
 # One file that just stops may have been cut, and a kernel log with no zone may be hours off.
 UNPROVED = {
-    "the_dead_hosts_file_just_stops": "ambiguous",
+    "the_dead_hosts_file_just_stops": "lead",
     **dict.fromkeys(("kernel_logs_through_pdsh", "one_syslog_for_all_hosts"), "lead"),
     **dict.fromkeys(("files_joined_with_tail", "journal_per_host_amd"), "lead"),
 }

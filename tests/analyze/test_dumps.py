@@ -143,7 +143,7 @@ def test_a_lost_dump_changes_nothing_unless_it_is_the_culprits(tmp_path, lost, k
         assert (report.verdict.outcome, report.verdict.ranks) == ("unattributed", ())
         assert report.verdict.summary == "nothing shows how rank 4 ended: trace_4 could not be read"
     else:
-        outcome = "ambiguous" if lost == 4 else "attributed"
+        outcome = "unattributed" if lost == 4 else "attributed"
         assert (report.verdict.outcome, report.verdict.ranks) == (outcome, (4,))
     assert report.ranks_without_files == [lost]
     assert [each.path for each in report.skipped] == ([] if keep_bytes is None else [path.name])
@@ -157,7 +157,7 @@ def test_a_dump_that_an_earlier_failure_left_is_not_read(tmp_path, steps):
         entry["time_created_ns"] -= 3600 * 10**9
     save(tmp_path, {4: stale})
     report = analyze(tmp_path)
-    assert (report.verdict.outcome, report.verdict.ranks) == ("ambiguous", (4,))
+    assert (report.verdict.outcome, report.verdict.ranks) == ("unattributed", (4,))
     assert "another run" in report.skipped[0].why
 
 

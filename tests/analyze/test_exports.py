@@ -1,12 +1,15 @@
 """A log service's export gives the answer of the plain file. All of it is model-labelled."""
 
 import json
+import random
 from datetime import UTC, datetime, timedelta, timezone
 
 import pytest
 
+from firstfault.analyze.read import order
+from firstfault.analyze.read.wrappers import Unwrapped
 from firstfault.analyze.report import analyze
-from tests.analyze.collected import HOSTS, xid
+from tests.analyze.collected import HOSTS, raised, timed_out, torchrun, xid
 from tests.analyze.test_collected import saved, shown
 from tests.analyze.test_innocents import BROKEN, NOBODY, SOUND, judged, logs
 from tests.analyze.wrapped import dies
@@ -203,3 +206,74 @@ def test_a_table_that_a_script_prints_makes_its_log_no_export(tmp_path):
     files = logs({2: dies("KeyError: 1")})
     files[f"{BROKEN}/train.log"][1:1] = ["time,host,message", f"0,{SOUND},ready"]
     assert judged(tmp_path, files) == ("attributed", (BROKEN,))
+
+
+# ---- the order of rows, and whose they are
+
+HUNG = logs({2: timed_out(4) + torchrun(2, 0, -6)})
+IN_ORDER = [
+    (host, line) for host, lines in zip(HOSTS, HUNG.values(), strict=True) for line in lines
+]
+MIDNIGHT = datetime(2026, 5, 12, 23, 59, 30, tzinfo=UTC)
+LOCAL_TIMES = ["%m/%d/%Y %T", "%d/%m/%Y %T", "%d.%m.%Y %T", "%m/%d/%y %I:%M:%S %p"]
+
+
+def timed(form="%FT%TZ"):
+    at = (MIDNIGHT + timedelta(seconds=n) for n in range(len(IN_ORDER)))
+    return [(each.strftime(form), *row) for each, row in zip(at, IN_ORDER, strict=True)]
+
+
+@pytest.mark.parametrize("form", ["%FT%TZ", *LOCAL_TIMES])
+@pytest.mark.parametrize("column", ["Time", "Time (UTC)", "TimeGenerated [UTC]", "ts"])
+def test_rows_in_any_order_are_read_by_their_times(form, column):
+    rows = timed(form)
+    random.Random(0).shuffle(rows)
+    lines = Unwrapped(iter([f"{x}\n" for x in sheet(f"{column},host,message", rows=rows)]))
+    assert [x.partition("] ")[2] for x in lines] == [text for _, text in IN_ORDER]
+
+
+def test_more_rows_than_are_kept_in_memory_are_sorted_too():
+    count = 2 * order.ROWS_PER_RUN + 7
+    rows = [(n, "", f"{STALL + timedelta(seconds=n):%FT%TZ}") for n in range(count)]
+    random.Random(0).shuffle(rows)
+    assert [number for number, _ in order.of_export(iter(rows))] == list(range(count))
+
+
+@pytest.mark.parametrize(("column", "form"), [("When", "%FT%TZ"), ("time", "%M:%S.0")])
+@pytest.mark.parametrize("way", [1, -1])
+def test_rows_with_no_known_time_go_by_their_messages_own(tmp_path, column, form, way):
+    lines = sheet(f"{column},host,message", rows=timed(form)[::way])
+    assert judged(tmp_path, {"export.csv": lines}) == ("attributed", (BROKEN,))
+
+
+def test_an_export_that_cannot_be_put_in_order_is_refused(tmp_path):
+    rows = [("yesterday", BROKEN, line) for line in raised("KeyError: 1", 4)]
+    report = analyze(saved(tmp_path, {"export.csv": sheet(rows=rows)}))
+    assert (report.verdict.outcome, report.verdict.hosts) == NOBODY
+    assert "cannot be put in order by a time such as 'yesterday'" in report.skipped[0].why
+
+
+def test_a_reversed_journal_may_have_two_lines_out_of_order(tmp_path):
+    rows = [f"{at} {host} torchrun[44]: {text}" for at, host, text in timed("%b %d %T")[::-1]]
+    rows[:2] = rows[1::-1]
+    assert judged(tmp_path, {"journal.txt": rows}) == ("attributed", (BROKEN,))
+
+
+@pytest.mark.parametrize("shipper", [HOSTS[0], "login-1"])
+@pytest.mark.parametrize("form", ["an export", "a launcher's pod"])
+@pytest.mark.parametrize("has_an_xid", [False, True])
+def test_one_name_on_every_hosts_lines_is_only_the_shippers(tmp_path, shipper, form, has_an_xid):
+    lines = [x for each in logs({2: dies("KeyError: 1")}, stepping=[0]).values() for x in each]
+    if form == "an export":
+        files = {"export.csv": sheet(rows=[("", shipper, line) for line in lines])}
+    else:
+        files = {"job.log": [f"[pod/{shipper}/mpi] {line}" for line in lines]}
+    files |= {f"dmesg/{BROKEN}.txt": [f"{STALL.isoformat()} {XID}"]} if has_an_xid else {}
+    assert judged(tmp_path, files) == ("attributed", (BROKEN,))
+
+
+def test_nodes_that_each_run_two_pods_keep_their_names(tmp_path):
+    each = enumerate(logs({2: dies("KeyError: 1")}).values())
+    rows = [("", f"node-{at // 2 + 7}", line) for at, lines in each for line in lines]
+    files = {"export.csv": sheet(rows=rows), "dmesg/node-8.txt": [f"{STALL.isoformat()} {XID}"]}
+    assert judged(tmp_path, files) == ("attributed", ("node-8",))

@@ -149,8 +149,8 @@ def test_one_link_fails_every_rank_of_its_nvlink_domain(tmp_path):
     ["DeepEP error: timeout (dispatch CPU)", "exchange timed out", "shmem: peer 4 is unreachable"],
 )
 def test_a_wait_that_fails_in_any_library_is_no_fault(tmp_path, error):
-    outcome, hosts = judged(tmp_path, logs({1: dies(f"RuntimeError: {error}", 1), 2: []}))
-    assert (outcome, hosts) == ("ambiguous", (BROKEN,) if "DeepEP" in error else (BROKEN, SOUND))
+    got = pointed(tmp_path, logs({1: dies(f"RuntimeError: {error}", 1), 2: []}))
+    assert got == (("lead", (BROKEN,)) if "DeepEP" in error else ("ambiguous", (BROKEN, SOUND)))
 
 
 def test_a_monitors_kill_of_a_waiting_rank_is_no_fault(tmp_path):
@@ -314,7 +314,7 @@ def test_a_word_of_a_wait_that_the_job_stepped_on_from_excuses_nothing(tmp_path)
 
 def test_the_verdict_quotes_the_end_that_it_cannot_explain(tmp_path):
     verdict = analyze(saved(tmp_path, logs({1: torchrun(1, 0, 1)}, lost_a_peer))).verdict
-    assert (verdict.outcome, verdict.hosts) == ("ambiguous", (SOUND,))
+    assert shown(verdict) == ("lead", (SOUND,))
     assert any("may have given up a wait" in link.text for link in verdict.findings[0].chain)
 
 
@@ -328,7 +328,7 @@ def test_the_verdict_quotes_the_end_that_it_cannot_explain(tmp_path):
 def test_no_hosts_clock_changes_the_verdict(tmp_path, hour, stepping, off, ending):
     files, name = logs({2: ending}, stepping=stepping), f"{HOSTS[off]}/train.log"
     files[name] = at_hour(hour, files[name])
-    assert judged(tmp_path, files) == ("attributed" if ending else "ambiguous", (BROKEN,))
+    assert pointed(tmp_path, files) == ("attributed" if ending else "lead", (BROKEN,))
 
 
 @pytest.mark.parametrize("stepping", [range(4), [0]])
@@ -535,9 +535,9 @@ def test_an_undated_record_convicts_no_host_that_waited_like_the_rest(
         ("", lambda text: text.encode("utf-16"), "unattributed"),
         (".xz", lambda text: lzma.compress(text.encode()), "unattributed"),
         ("", lambda text: text.encode("utf-16-le"), "unattributed"),
-        ("", lambda text: b"", "ambiguous"),
-        ("", lambda text: text.partition("step: 502")[0].encode(), "ambiguous"),
-        ("", lambda text: text.partition("step: 500")[0].encode(), "ambiguous"),
+        ("", lambda text: b"", "lead"),
+        ("", lambda text: text.partition("step: 502")[0].encode(), "lead"),
+        ("", lambda text: text.partition("step: 500")[0].encode(), "lead"),
     ],
 )
 def test_a_log_that_is_not_whole_shows_nothing(tmp_path, suffix, save, outcome):
@@ -545,7 +545,8 @@ def test_a_log_that_is_not_whole_shows_nothing(tmp_path, suffix, save, outcome):
     text = log.read_text()
     log.unlink()
     log.with_name(log.name + suffix).write_bytes(save(text))
-    assert judged(tmp_path)[0] == outcome
+    assert judged(tmp_path) == NOBODY
+    assert outcome != "lead" or pointed(tmp_path) == ("lead", (SOUND,))
 
 
 def test_a_time_out_is_not_lost_when_files_are_joined_end_to_end(tmp_path):
@@ -576,7 +577,7 @@ def test_a_host_is_silent_only_if_its_errors_were_collected(tmp_path):
     files = {f"{host}.out": started(places=[at]) + steps() for at, host in enumerate(HOSTS)}
     files |= {f"{HOSTS[at]}.err": waited(at) for at in (0, 2, 3)}
     assert "has no log of the kind" in analyze(saved(tmp_path, files)).verdict.leads[0].why
-    assert judged(tmp_path) == ("ambiguous", (SOUND,))
+    assert pointed(tmp_path) == ("lead", (SOUND,))
     (tmp_path / f"{SOUND}.err").touch()
     assert "stop at the last step" in analyze(tmp_path).verdict.leads[0].why
 
@@ -626,7 +627,8 @@ def test_a_collective_that_gloo_gave_up_was_not_completed(tmp_path):
 def test_a_rank_whose_dump_was_not_collected_is_not_convicted(tmp_path):
     for rank in (0, 2, 3):
         gloo_dump(tmp_path, rank, retired=False)
-    assert judged(tmp_path)[0] == "ambiguous"
+    verdict = analyze(tmp_path).verdict
+    assert (verdict.outcome, verdict.ranks) == ("unattributed", (1,))
 
 
 def test_a_dump_from_a_host_whose_clock_is_off_is_of_this_run(tmp_path):
@@ -663,7 +665,7 @@ def test_a_date_with_no_zone_shows_no_fault_by_itself(tmp_path, record, ending, 
 
 def test_a_log_that_stops_at_the_last_step_shows_no_fault(tmp_path):
     """It may have been cut there."""
-    assert claimed(tmp_path, logs({1: []})) == ((SOUND,), "origin")
+    assert claimed(tmp_path, logs({1: []})) == ((), None)
 
 
 @pytest.mark.parametrize(("at", "outcome"), [("09:00:50", "attributed"), ("09:05:40", "lead")])

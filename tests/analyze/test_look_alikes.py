@@ -57,11 +57,10 @@ def test_a_record_whose_log_names_no_zone_may_be_hours_old(tmp_path):
 @pytest.mark.parametrize("stepping", [range(4), [0], []])
 def test_a_log_that_just_stops_may_have_been_cut(tmp_path, stepping):
     verdict = analyze(saved(tmp_path, logs({1: []}, stepping=stepping))).verdict
-    assert (verdict.outcome, verdict.hosts, leads(verdict)) == ("ambiguous", (SOUND,), [SOUND])
+    assert (verdict.outcome, verdict.hosts, leads(verdict)) == ("unattributed", (), [SOUND])
     assert "cut" in verdict.leads[0].why
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_a_log_that_just_stops_is_no_complete_list_of_candidates(tmp_path):
     assert judged(tmp_path, logs({1: []}))[0] == "unattributed"
 
@@ -74,7 +73,7 @@ def test_a_log_that_lost_just_its_last_lines_gets_a_verdict_that_says_what_it_re
     cut = whole | {path: whole[path][: -len(waited(1))]}
     assert cut == logs({1: []})  # which is what that host leaves if it dies
     verdict = analyze(saved(tmp_path / "cut", cut)).verdict
-    assert (verdict.outcome, verdict.hosts, verdict.claim) == ("ambiguous", (SOUND,), "origin")
+    assert (shown(verdict), verdict.claim) == (("lead", (SOUND,)), None)
     assert verdict.summary.endswith("unless the last lines logged there were lost")
     assert "any host may be the origin" in verdict.findings[0].check
     assert not verdict.cleared

@@ -71,7 +71,7 @@ def test_noise_after_the_last_step(tmp_path, ending, noise):
     before, after, _ = job(2, *ENDINGS[ending], noise=NOISE[noise])
     apart = analyze(saved(tmp_path / "apart", by_host(before, after))).verdict
     # A file of its own that just stops may have been cut.
-    assert shown(apart) == ("ambiguous" if ending == "it vanishes" else "attributed", (BROKEN,))
+    assert shown(apart) == ("lead" if ending == "it vanishes" else "attributed", (BROKEN,))
     assert blamed(tmp_path / "shared", srun(before, after)) == (BROKEN,)
 
 

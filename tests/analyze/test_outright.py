@@ -97,15 +97,15 @@ def test_a_host_that_vanished_is_not_broken_for_a_record_of_some_earlier_boot(tm
     job.time_out(job.but(job.one))
     job.files[f"{job.one}/dmesg.old"] = ["[90000.100000] [Hardware Error]: event severity: fatal"]
     verdict = analyze(job.write(tmp_path)).verdict
-    assert (verdict.hosts, verdict.claim) == ((job.one,), "origin")
+    assert (shown(verdict), verdict.claim) == (("lead", (job.one,)), None)
 
 
 @pytest.mark.parametrize(
     ("where", "said", "outcome"),
     [
-        ("before", "guard: no output for 300 s", "ambiguous"),
+        ("before", "guard: no output for 300 s", "lead"),
         ("after", "guard: no output for 300 s", "attributed"),
-        ("apart", "guard: missed 3 heartbeats, so killing rank 0", "ambiguous"),
+        ("apart", "guard: missed 3 heartbeats, so killing rank 0", "lead"),
         ("apart", "an upload timed out", "attributed"),
     ],
 )
@@ -118,4 +118,4 @@ def test_a_monitors_words_need_no_host_and_no_date(tmp_path, where, said, outcom
     job.lose_a_peer(job.but(job.one))
     job.files["guard.log"] = [said if where == "apart" else "started"]
     verdict = analyze(job.write(tmp_path)).verdict
-    assert (verdict.outcome, verdict.hosts) == (outcome, (job.one,))
+    assert shown(verdict) == (outcome, (job.one,))

@@ -35,7 +35,7 @@ def test_only_a_pod_of_the_same_job_takes_the_ranks_that_left_no_log(tmp_path, r
 
 def test_an_eviction_is_past_if_its_pod_went_on_to_time_out(tmp_path):
     files = logs({2: []}) | {"warnings.txt": [f"49m  Warning  Evicted  pod/{SOUND}  Low"]}
-    assert judged(tmp_path, files) == ("ambiguous", (BROKEN,))
+    assert pointed(tmp_path, files) == ("lead", (BROKEN,))
 
 
 def test_a_machine_that_is_not_known_to_have_run_a_rank_is_only_a_lead(tmp_path):

@@ -7,7 +7,7 @@ import pytest
 from firstfault.analyze.report import analyze
 from tests.analyze.collected import raised, reset, steps, timed_out, torchrun, under
 from tests.analyze.test_collected import saved
-from tests.analyze.test_innocents import judged
+from tests.analyze.test_innocents import judged, pointed
 
 BAD = "ValueError: a record of the wrong length"
 
@@ -40,7 +40,7 @@ def test_a_rank_is_on_the_host_that_had_it_in_the_last_start(tmp_path, fault, is
         + last_start(host, place, own if host == "gpu-12" else None)
         for place, host in enumerate(now)
     }
-    assert judged(tmp_path, files) == ("attributed" if own else "ambiguous", ("gpu-12",))
+    assert pointed(tmp_path, files) == ("attributed" if own else "lead", ("gpu-12",))
 
 
 @pytest.mark.parametrize("lost_said", [[], [f"[rank4]: {each}" for each in steps()]])
@@ -68,7 +68,8 @@ def test_a_host_that_the_job_went_on_without_is_not_blamed_again(tmp_path, lost_
         for at, host in enumerate(["gpu-11", "gpu-12", "gpu-13"])
     }
     files["gpu-14/train.log"] = lost_said  # if that has the last step, it is unaccounted for too
-    assert judged(tmp_path, files) == ("ambiguous", ("gpu-13", *others))
+    expected = ("ambiguous", ("gpu-13", *others)) if others else ("lead", ("gpu-13",))
+    assert pointed(tmp_path, files) == expected
 
 
 @pytest.mark.parametrize("has_resumed", [True, False])

@@ -8,7 +8,9 @@ import pytest
 from firstfault.analyze.report import NoEvidence, analyze
 from tests.analyze.test_collected import shown
 
-FOLDERS = sorted((Path(__file__).parents[1] / "bugs" / "reports").glob("*/*/expect.json"))
+BUGS = Path(__file__).parents[1] / "bugs"
+UNCLAIMED = "launchers-health-check-fails"  # lines that the manual does not say that it reads
+FOLDERS = sorted(x for x in BUGS.glob("**/reports/*/*/expect.json") if x.parent.name != UNCLAIMED)
 
 
 @pytest.mark.parametrize("key", FOLDERS, ids=lambda key: "/".join(key.parts[-3:-1]))

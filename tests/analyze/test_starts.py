@@ -61,7 +61,7 @@ def test_of_two_jobs_folders_only_the_last_is_judged(tmp_path, ending, trains):
     first = job_at("08:59:", "4711", {1: dies(ECC, 1)}, trains)
     report = analyze(saved(tmp_path, first | last))
     assert {each.path for each in report.skipped} == first.keys()
-    assert report.verdict.hosts == (BROKEN,)
+    assert shown(report.verdict) == ("attributed" if ending else "lead", (BROKEN,))
 
 
 def test_a_second_launcher_on_a_host_does_not_replace_the_one_that_failed_first(tmp_path):

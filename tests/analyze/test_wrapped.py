@@ -23,8 +23,10 @@ def test_every_story_names_its_host(tmp_path, collector):
         verdict = analyze(saved(tmp_path / name, COLLECTORS[collector](*parts))).verdict
         outcome, hosts = expected(place)
         is_silent = place is not None and not parts[1][place]
-        outcome = "ambiguous" if is_silent and collector in APART else outcome
-        assert (verdict.outcome, verdict.hosts) == (outcome, hosts), name
+        if is_silent and collector in APART:
+            assert shown(verdict) == ("lead", hosts), name
+        else:
+            assert (verdict.outcome, verdict.hosts) == (outcome, hosts), name
 
 
 @pytest.mark.parametrize("collector", NAMES_HOSTS)

@@ -9,7 +9,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from firstfault.analyze.judge import doubts, evidence, outright
-from firstfault.analyze.place import listings, names, other_runs, zones
+from firstfault.analyze.place import listings, names, other_runs, relays, zones
 from firstfault.analyze.place.identities import Identities
 from firstfault.analyze.place.layout import UNNAMED
 from firstfault.analyze.read import jobfile
@@ -75,7 +75,9 @@ def analyze(*sources: Path, job_file: Path | None = None, patterns: Sequence[str
         reasons = [f"{each.path}: {each.why}" for each in collected.skipped[:MAX_REASONS_SHOWN]]
         where = ", ".join(map(str, sources[:MAX_REASONS_SHOWN]))
         raise NoEvidence("; ".join([f"{where} holds no log or dump that can be read", *reasons]))
-    names.reread_paths(collected.logs, described.hosts if described else ())
+    listed = described.hosts if described else ()
+    relays.unlabel(collected.logs, listed)
+    names.reread_paths(collected.logs, listed)
     zones.restamp(collected.logs)
     suspects = outright.rerun_suspects(collected.logs)
     other_runs.keep_one_run(collected)

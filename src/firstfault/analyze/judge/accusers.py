@@ -7,7 +7,8 @@ when it stopped, and no word to the contrary from the accused.
 import re
 from collections.abc import Collection
 
-from firstfault.analyze.judge.lateness import may_be_a_wait
+from firstfault.analyze.judge.lateness import had_arrived, timed_out
+from firstfault.analyze.judge.second_hand import may_be_a_victims
 from firstfault.analyze.place.lines import TIMED_OUT, Line
 from firstfault.analyze.place.stories import Stories, bare
 
@@ -54,11 +55,18 @@ class Accusers:
         late = (stories.clocks.before_last_step_s(host, began.get(host)) < 0 for host in accusers)
         return sorted(accusers) if all(late) else []
 
+    def came_too_late(self, accused: Collection[str]) -> bool:
+        """Whether a host may have lost the accused only by coming after it had timed out."""
+        stories = self._stories
+        quitters = [host for host in accused if timed_out(stories, host)]
+        others = filter(stories.has_waited, stories.hosts.difference(accused))
+        return not all(had_arrived(stories, host, each) for host in others for each in quitters)
+
     def gave_up(self, accused: Collection[str]) -> Line | None:
         """The accused's own error, if that may have ended a wait. Its peers then lose it too."""
         stories = self._stories
         errors = (story.own_error for host in accused for story in stories.on_host.get(host, ()))
-        return next((error for error in errors if error and may_be_a_wait(stories, error)), None)
+        return next((error for error in errors if error and may_be_a_victims(stories, error)), None)
 
     def accused_in_turn(self, accused: Collection[str]) -> list[str]:
         """The hosts that the accused failed to reach itself, and that have said nothing."""

@@ -13,8 +13,8 @@ from dataclasses import replace
 from msgspec import structs
 
 from firstfault.analyze.judge import outright, rivals
-from firstfault.analyze.judge.lateness import may_be_a_wait
 from firstfault.analyze.judge.records import Grade, Record
+from firstfault.analyze.judge.second_hand import may_be_a_victims
 from firstfault.analyze.place.layout import UNNAMED
 from firstfault.analyze.place.lines import BLOCKED, TIMED_OUT, Line
 from firstfault.analyze.place.stories import Stories, Story, bare
@@ -302,7 +302,7 @@ def _grade_error(stories: Stories, story: Story, error: Line, ran_out: bool) -> 
     host = story.who.host
     if stories.starts.is_unsure(error):
         return "doubtful"
-    if may_be_a_wait(stories, error) or (
+    if may_be_a_victims(stories, error) or (
         _may_be_noise(stories, host, error) and _has_a_rival(stories, host)
     ):
         return "doubtful"
@@ -370,7 +370,7 @@ class _Signs:
             return True
         if not self._heard:
             return record.grade != "doubtful" and not record.ended
-        if may_be_a_wait(self._stories, record.line):
+        if may_be_a_victims(self._stories, record.line):
             return False
         if not hardware and self._was_stopped_for_a_sibling(record.line):
             return False

@@ -2,14 +2,15 @@
 
 `ambiguous` says that the origin is among its hosts. Where that rests on elimination, every other
 host must be seen to have waited, and some candidate must not. A few hosts that are unaccounted for
-join the list. Otherwise nobody is named, and all of them are leads.
+join the list. Otherwise nobody is named, and all of them are leads. A list of one would convict its
+host, so a doubt that leaves only one candidate names nobody either.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
 
 from msgspec.structs import replace
 
-from firstfault.analyze.judge import lateness
+from firstfault.analyze.judge import lateness, second_hand
 from firstfault.analyze.judge.evidence import Evidence
 from firstfault.analyze.judge.records import Record
 from firstfault.analyze.place.layout import UNNAMED
@@ -23,7 +24,7 @@ MAX_LEADS = 64
 _BY_ELIMINATION = ("no_last_words", "lost_peer", "silent_host", "hang", "unproven_record")
 _OF_GIVING_UP = ("exception", "killed", "exited")  # the kinds of line that may end a wait
 _STOPS = "its logs stop at the last step, as a dead host's do, and as logs that were cut do"
-IF_IT_WAS_CUT = (
+_IF_IT_WAS_CUT = (
     "See whether it went down. If it did not, collect its log again: if that tells of a wait, "
     "any host may be the origin."
 )
@@ -44,6 +45,8 @@ class Leads:
             self._records.setdefault(record.host, record)
         self._quiet = quiet_hosts(stories, evidence.dumped, in_any_file=True)
         self._waited = evidence.waiting.union(filter(stories.has_waited, stories.hosts))
+        # A rank's dump speaks for it too.
+        self._mute = [x for x in stories.with_a_mute_rank if x not in evidence.waiting]
 
     def completed(self, finding: Finding, is_in_doubt: bool) -> Finding:
         """Takes an ambiguous one. `is_in_doubt` if its own proof does not bound its hosts."""
@@ -57,14 +60,22 @@ class Leads:
             return naming_nobody(finding, finding.summary, listed)
         if is_stated or not (is_in_doubt or finding.rule in _BY_ELIMINATION):
             return finding
+        if any(map(self._may_have_got_it, listed)):
+            summary = f"{finding.summary}, and any host that sent to it may be the origin"
+            return naming_nobody(finding, summary, self._in_order(listed))
         unseen = self._unaccounted_for(listed)
         candidates = self._in_order((*listed, *unseen))
         if unseen and self._stories.ran_out and not self._stories.has_timed_out:
             summary = f"{finding.summary}, and the scheduler ended a job that may have been sound"
             return naming_nobody(finding, summary, listed)
-        if not unseen and all(map(self._just_stops, listed)):
+        is_complete = set(candidates).issuperset(self._mute)
+        if all(map(self._only_lacks_lines, listed)) and not (unseen and is_complete):
             summary = f"{finding.summary}, unless the last lines logged there were lost"
-            return replace(finding, hosts=candidates, summary=summary, check=IF_IT_WAS_CUT)
+            nobody = naming_nobody(finding, summary, candidates)
+            return replace(nobody, check=_IF_IT_WAS_CUT)
+        if len(candidates) == 1 < len(hosts):
+            summary = f"{finding.summary}, and a sound host could have left the same files"
+            return naming_nobody(finding, summary, candidates)
         if not unseen and hosts.intersection(listed) - self._waited:
             return replace(finding, hosts=candidates)
         if not unseen:
@@ -111,13 +122,18 @@ class Leads:
                 yield peer, f"a peer lost it, and it is not seen to have waited: {line.quoted}"
         if 2 * len(unseen) <= len(stories.hosts):
             yield from ((host, self._why(host, None)) for host in self._in_order(sorted(unseen)))
+        mute = [host for host in self._mute if host in self._waited]
+        if verdict.findings[0].rule == "no_last_words" and 2 * len(mute) <= len(stories.hosts):
+            yield from ((host, "not every rank there is seen to have waited") for host in mute)
         yield from ((record.host, _told(record)) for record in evidence.noted)
 
     def _unaccounted_for(self, listed: Sequence[str]) -> tuple[str, ...]:
         """A slow host loses its peers too, once one of them has given up on it."""
         stories = self._stories
         others = sorted(x for x in stories.hosts.difference(listed) if not self._had_left(x))
-        quitters = [host for host in listed if self._may_have_given_up(host)]
+        quitters = [
+            x for x in listed if self._may_have_given_up(x) or lateness.timed_out(stories, x)
+        ]
         return tuple(
             host
             for host in others
@@ -125,10 +141,17 @@ class Leads:
             or not all(lateness.had_arrived(stories, host, each) for each in quitters)
         )
 
-    def _just_stops(self, host: str) -> bool:
+    def _may_have_got_it(self, host: str) -> bool:
+        record, stories = self._records.get(host), self._stories
+        if record is None or lateness.may_be_a_wait(stories, record.line):
+            return False
+        return second_hand.may_be_of_what_it_got(stories, record.line)
+
+    def _only_lacks_lines(self, host: str) -> bool:
         """Lost lines may tell of a wait, and a GPU that hung elsewhere leaves no trace."""
         gaps = map(self._evidence.gaps.get, self._stories.layout.ranks_on(host))
-        return {gap and gap.kind for gap in gaps} == {"stops"} and host not in self._records
+        kinds = {gap.kind for gap in gaps if gap}
+        return bool(kinds) and kinds <= {"stops", "missing"} and host not in self._records
 
     def _had_left(self, host: str) -> bool:
         """Whether it has no rank, and the job stepped on after its last step."""
@@ -141,7 +164,7 @@ class Leads:
         stories = self._stories
         errors = filter(None, (story.own_error for story in stories.on_host.get(host, ())))
         is_told = stories.may_have_given_up(host) is not None
-        return is_told or any(lateness.may_be_a_wait(stories, error) for error in errors)
+        return is_told or any(second_hand.may_be_a_victims(stories, error) for error in errors)
 
     def _in_order(self, hosts: Sequence[str]) -> tuple[str, ...]:
         """If the first may have given up a wait, it points at the few that never came."""
@@ -156,10 +179,8 @@ class Leads:
     def _why(self, host: str, finding: Finding | None) -> str:
         stories = self._stories
         if record := self._records.get(host):
-            quit = lateness.may_be_a_wait(stories, record.line)
-            return (
-                f"it may only have given up a wait: {record.line.quoted}" if quit else _told(record)
-            )
+            doubt = second_hand.why(stories, record.line)
+            return f"{doubt}: {record.line.quoted}" if doubt else _told(record)
         if gap := next(
             filter(None, map(self._evidence.gaps.get, stories.layout.ranks_on(host))), None
         ):

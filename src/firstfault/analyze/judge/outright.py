@@ -183,6 +183,13 @@ def _reruns(stories: Stories, suspects: Sequence[Line]) -> Said | None:
     return [], records if len(records) == 1 or len(records) < len(stories.hosts) else []
 
 
+def replica_may_span_hosts(stories: Stories, line: Line) -> bool:
+    """Of the rank that printed this line."""
+    hosts = _hosts_of_its_replica(stories, line)
+    is_placed = bool(hosts) and "pp" in stories.layout.axes
+    return len(hosts) > 1 or (_has_stages(stories) and not is_placed)
+
+
 def _has_stages(stories: Stories) -> bool:
     return stories.stages > 1 or stories.layout.axes.get("pp", (1, 1))[1] > 1
 

@@ -20,7 +20,7 @@ from firstfault.job import hostlist
 _SEPARATORS = re.compile(r"[._-]")
 _DIGITS = re.compile(r"\d+")
 _CONTAINER_ID = re.compile(r"[0-9a-f]{12}")
-_NOWHERE = frozenset(("", "localhost"))
+NOWHERE = frozenset(("", "localhost"))
 
 
 class Names:
@@ -32,7 +32,7 @@ class Names:
         self._add(listed)
         spoke = {name for names in speakers.values() for name in names}
         mentioned = {host for log in collected.logs for host in _mentioned(log)}
-        self._add(spoke.union(name for name in mentioned if name == _short(name)))
+        self._add(spoke.union(name for name in mentioned if name == short(name)))
         for name in sorted(mentioned):  # a launcher may reach one host by several networks
             self._add([name])
         self._merge_labels(collected.logs)
@@ -50,7 +50,7 @@ class Names:
 
     def exactly(self, name: str) -> str:
         """The host of this name, or ""."""
-        return self._spellings.get(name) or self._spellings.get(_short(name), "")
+        return self._spellings.get(name) or self._spellings.get(short(name), "")
 
     def within(self, text: str) -> str:
         """The host that a folder, a file or a peer is named after, such as h7-ib0.example."""
@@ -76,13 +76,13 @@ class Names:
         usable = sorted((n for n in names if hostlist.is_host_name(n)), key=lambda n: (len(n), n))
         long: dict[str, list[str]] = defaultdict(list)
         for name in usable:
-            if name != _short(name):
-                long[_short(name)].append(name)
+            if name != short(name):
+                long[short(name)].append(name)
         for name in usable:
             if name in self._spellings:
                 continue
-            if _short(name) in self._spellings or len(long[_short(name)]) < 2:
-                self._spellings[name] = self._spellings.setdefault(_short(name), name)
+            if short(name) in self._spellings or len(long[short(name)]) < 2:
+                self._spellings[name] = self._spellings.setdefault(short(name), name)
             else:
                 self._spellings[name] = name
         self._found.clear()
@@ -99,8 +99,8 @@ class Names:
             if len(outer) == 1 and inner not in outers
         }
         for inner, outer in list(renamed.items()):
-            if outer not in self._listed and (inner in self._listed or _is_opaque(outer)):
-                renamed[outer] = renamed[inner] = outer if _is_opaque(inner) else inner
+            if outer not in self._listed and (inner in self._listed or is_opaque(outer)):
+                renamed[outer] = renamed[inner] = outer if is_opaque(inner) else inner
         self._spellings = {name: renamed.get(host, host) for name, host in self._spellings.items()}
 
     def _merge_labels(self, logs: Iterable[Log]) -> None:
@@ -112,7 +112,7 @@ class Names:
             if (inner := str(note.reading.fields.get("host" if note.is_exit else "printed_by", "")))
             if inner != note.who.host
         }
-        self._add(inner for _, inner in pairs if inner not in _NOWHERE)
+        self._add(inner for _, inner in pairs if inner not in NOWHERE)
         named = ((self.exactly(outer), self.exactly(inner)) for outer, inner in pairs)
         self._merge(pair for pair in named if all(pair))
 
@@ -160,7 +160,7 @@ class Names:
             if len(hosts | {self.exactly(name) for name in _launched_on(log)}) > 1:
                 self._of_file[log.path] = ""
             elif hosts and outer and outer not in by_text:
-                if outer in machines or outer in self._listed or _is_opaque(min(hosts)):
+                if outer in machines or outer in self._listed or is_opaque(min(hosts)):
                     pairs.append((outer, min(hosts)))
                 else:
                     self._of_file[log.path] = min(hosts)
@@ -177,7 +177,7 @@ class Names:
 
 def reread_paths(logs: Sequence[Log], listed: Sequence[str]) -> None:
     """A word in a host's name, as in rerank-3 or kernel-tune-0, says nothing of its file."""
-    hosts = {_short(name) for log in logs for name in _speakers(log)}.union(map(_short, listed))
+    hosts = {short(name) for log in logs for name in _speakers(log)}.union(map(short, listed))
     misleading = [host for host in hosts if paths.fields(host) or paths.is_a_kernel_log(host)]
     shapes = {r"\d+".join(map(re.escape, _DIGITS.split(host))) for host in misleading}
     for log in logs if shapes else ():
@@ -202,15 +202,15 @@ def _speakers(log: Log) -> set[str]:
         if note.who.host
         if "host" not in note.reading.fields or "local_rank" in note.reading.fields
     }
-    return (names | {log.named.get("host", "")}) - _NOWHERE
+    return (names | {log.named.get("host", "")}) - NOWHERE
 
 
 def _launched_on(log: Log) -> set[str]:
-    return {note.who.host for note in log.notes if note.is_exit} - _NOWHERE
+    return {note.who.host for note in log.notes if note.is_exit} - NOWHERE
 
 
 def _mentioned(log: Log) -> list[str]:
-    lists = {x.who.host for x in log.notes if x.who.host and "host" in x.reading.fields} - _NOWHERE
+    lists = {x.who.host for x in log.notes if x.who.host and "host" in x.reading.fields} - NOWHERE
     return [host for each in lists for host in expand(each)]
 
 
@@ -227,10 +227,10 @@ def _without_rank(dump: str) -> str:
     return dump.rstrip(string.digits)
 
 
-def _short(name: str) -> str:
+def short(name: str) -> str:
     return name if name[:1].isdigit() and paths.ADDRESS.match(name) else name.partition(".")[0]
 
 
-def _is_opaque(name: str) -> bool:
+def is_opaque(name: str) -> bool:
     """Such a name is reported only if its host has no other."""
     return bool(_CONTAINER_ID.fullmatch(name) or paths.ADDRESS.fullmatch(name))

@@ -11,9 +11,11 @@ from collections import defaultdict
 from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
+from itertools import chain
 
 from msgspec.structs import replace
 
+from firstfault.analyze.place import tails
 from firstfault.analyze.place.identities import Identities
 from firstfault.analyze.place.last_start import Starts
 from firstfault.analyze.place.layout import UNNAMED
@@ -203,6 +205,41 @@ class Stories:
     def has_timed_out(self) -> bool:
         return any(story.first(TIMED_OUT) for story in self.all.values())
 
+    @cached_property
+    def last_dated_step(self) -> Line | None:
+        steps = (x for story in self.all.values() if (x := story.progress) and x.stamp)
+        return max(steps, key=lambda line: line.number("step") or 0, default=None)
+
+    @cached_property
+    def unheard(self) -> list[str]:
+        """The hosts on which no process tells of any trouble."""
+        return [x for x in self.hosts if not any(s.lines for s in self.on_host.get(x, ()))]
+
+    @cached_property
+    def with_a_mute_rank(self) -> list[str]:
+        """One rank's time-out does not show that its neighbours had waited too."""
+        told = {rank for rank, story in self.of_rank.items() if story.blocked}
+        return [x for x in self.layout.by_host if not told.issuperset(self.layout.ranks_on(x))]
+
+    @cached_property
+    def tails(self) -> dict[str, int]:
+        """By path: the line before which an error may not be its process's first."""
+        logs = {log.path: log for story in self.all.values() for log in story.logs}
+        failed = {x.path for story in self.all.values() if story.own_error for x in story.logs}
+        of_victims = (log for path, log in logs.items() if path not in failed)
+        return tails.find(logs.values(), of_victims, self.has_timed_out)
+
+    @cached_property
+    def _unsigned_waits(self) -> dict[tuple[str, str], int]:
+        """By path and host: the first line that tells of a wait, and names no rank."""
+        found: dict[tuple[str, str], int] = {}
+        timed_out = (x for lines in self._unsigned.values() for x in lines if x.kind in TIMED_OUT)
+        for line in chain(timed_out, *self._words_of_waits.values()):
+            if line.who.rank is None:
+                key = line.log.path, line.who.host
+                found[key] = min(found.get(key, line.note.first), line.note.first)
+        return found
+
     @property
     def was_cancelled(self) -> bool:
         """By the scheduler, for any reason."""
@@ -226,6 +263,11 @@ class Stories:
             for x in words
             if x.who.rank in (None, error.who.rank)
         )
+
+    def follows_a_kernels_wait(self, error: Line) -> bool:
+        """A GPU's kernel that gives up prints so with no rank's label, and then traps."""
+        at = (self._unsigned_waits.get((error.log.path, host)) for host in (error.who.host, ""))
+        return any(x < error.note.last for x in at if x) or self.follows_a_wait(error)
 
     def orders_to_launchers(self) -> dict[str, Line]:
         """By host: its launcher's word that it was itself told to stop."""
@@ -268,9 +310,12 @@ class Stories:
         """The host that a line names as its peer, if only one answers to that address."""
         if isinstance(missing := line.fields.get("missing_ranks"), list):
             hosts = {self.layout.host(rank) for rank in missing if rank < self.layout.ranks}
-        elif not (name := bare(line.text("peer"))):
-            return ""
-        elif not (hosts := self._by_address.get(name, set())):
+            return min(hosts) if len(hosts) == 1 else ""
+        return self.at_address(name) if (name := bare(line.text("peer"))) else ""
+
+    def at_address(self, name: str) -> str:
+        """The host that answers to it, if only one does."""
+        if not (hosts := self._by_address.get(name, set())):
             # EC2 names a host after its address.
             return self._names.within(name) or self._names.exactly(f"ip-{name.replace('.', '-')}")
         return min(hosts) if len(hosts) == 1 else ""

@@ -10,7 +10,7 @@ from collections.abc import Collection
 
 # How any library tells of a wait that failed.
 _OF_A_WAIT = (
-    r"timed.?out|\b(?:hangs?|hanging|hung|stuck|stall(?:s|ed)?|deadlock(?:ed)?|unresponsive)\b"
+    r"time[ds].?out|\b(?:hangs?|hanging|hung|stuck|stall(?:s|ed)?|deadlock(?:ed)?|unresponsive)\b"
     r"|too long|no progress|g[ai]v(?:e|ing) up|deadline|unreachable|straggl"
     r"|(?:did not|didn't|has not|hasn't|have not|never) (?:arrive|respond|answer|join|reach|show)"
 )
@@ -27,7 +27,7 @@ _IN_ANY_LINE = re.compile(
     r"|watchdog\b.{0,40}(?:fired|expired|triggered|abort|kill|exit)"
     r"|(?:no|miss(?:ed|ing)|stale|lost|late)(?: \w+)? heartbeat|heartbeats? (?:\w+ )?(?:miss"
     r"|stale|lost|expired|overdue)|failed liveness probe|liveness probe failed|not responding"
-    r"|inactivity"
+    r"|inactivity|failed to (?:send|receive) signal|hybrid.?ep\b.{0,60}timeout"
     r"|\bno (?:\w+ ){1,2}(?:for|in|since|within) (?:the last )?\d|\b(?:idle|silent|inactive) for \d"
     r"|wait(?:ed|ing) (?:for|on) (?:rank|node|host|peer|other|all)"
     r"|\branks? \d+ (?:did not|didn't|has not|hasn't|never|is (?:late|missing|behind|not))"

@@ -16,6 +16,7 @@ from msgspec import Struct
 from firstfault.analyze.read import giving_up, ras, wrappers
 from firstfault.analyze.read.appended_runs import Restarts
 from firstfault.analyze.read.repeats import Again, Repeats
+from firstfault.analyze.read.tracebacks import Site, Traceback
 from firstfault.analyze.read.who import NOBODY, Labels, Who, of_joined_file, said_in
 from firstfault.evidence.logs import stamps
 from firstfault.evidence.logs.classify import (
@@ -45,6 +46,7 @@ _IDENTITY = frozenset(
 )
 _TELLS_APART = _IDENTITY | {"host", "printed_by", "rank", "local_rank", "pid"}
 _UNREAD = Reading("benign", "unknown", {})  # of a repeat, until it is known to be the last
+_TRACEBACK = "Traceback (most recent call last)"
 _OUTLIVED = frozenset(("ignored_exception", "thread_exception"))
 _OF_LATER_LINES = _OUTLIVED | {"next_file", "summary_row", "relayed", "chained_exception"}
 _FIELDS_KEPT = frozenset(
@@ -78,6 +80,7 @@ class Note(Struct, array_like=True, gc=False):
     of_a_thread: bool = False  # it ended one thread, and not the process
     apart_s: float | None = None  # for a step: the longest gap between the latest, if dated
     cited: int = 0  # `last` in the file itself, whose rows may be in another order or span lines
+    site: Site = ""  # where it was raised, by its traceback
 
 
 class Log(Struct, array_like=True, gc=False, tag="log"):
@@ -95,6 +98,7 @@ class Log(Struct, array_like=True, gc=False, tag="log"):
     remark: str = ""  # on how it was read, for the report
     damage: str = ""  # why it could not be read to its end
     earlier_suspects: list[Note] = []  # results that an earlier run left for the last to check
+    begins_amid_an_error: bool = False  # so it has lost its first lines
 
 
 class _Pace:
@@ -117,6 +121,7 @@ class _Condenser:
         self.notes: dict[tuple[object, ...], Note] = {}
         self.restarts = Restarts()
         self.last_frame = -sys.maxsize
+        self.tracebacks: dict[tuple[Who, object], Traceback] = {}  # by label and rank
         self.section = NOBODY  # in a file that was joined from several
         self._ras = ras.Report()
         self._launched: dict[object, int] = {}  # the line of each label's latest launch
@@ -158,6 +163,12 @@ class _Condenser:
 
         again(number, line)
         return again
+
+    def frame(self, line: str, key: tuple[Who, object]) -> None:
+        if _TRACEBACK in line:
+            self.tracebacks.pop(key, None)
+        elif 'File "' in line and len(self.tracebacks) < MAX_NOTES:
+            self.tracebacks.setdefault(key, Traceback()).frame(line[:MAX_LINE_CHARS])
 
     def take(self, number: int, line: str, reading: Reading, label: Who) -> Again | None:
         """Returns how to take its repeats, unless other lines have a say in that."""
@@ -211,6 +222,8 @@ class _Condenser:
         else:
             self._repeat(note, voice, is_error, number, line)
         note.reading, note.of_a_thread = reading, bool(heading)
+        if is_error:
+            self._end_traceback(note, label, fields)
         is_an_order = _is_an_order_to_stop(note)
         if is_an_order or (is_exit and "local_rank" in fields and not depends_on_others):
             self._last_report = line
@@ -221,6 +234,7 @@ class _Condenser:
             if is_error:
                 if self._heading or self._last_heading or (is_exit and label in self._rows):
                     return False
+                self._end_traceback(note, label, fields)
                 self._last_error[label] = who, number
                 self.restarts.failed(number, reading, is_exit)
             self._repeat(note, voice, is_error, number, line)
@@ -228,6 +242,11 @@ class _Condenser:
             return True
 
         return again
+
+    def _end_traceback(self, error: Note, label: Who, fields: Fields) -> None:
+        if self.tracebacks and (frames := self.tracebacks.pop((label, fields.get("rank")), None)):
+            is_raised_again = error.first < error.last  # as by a handler, in the same words
+            error.site = frames.site or (error.site if is_raised_again else "")
 
     def _follows_a_run(self, line: str) -> bool:
         """By its date too, since it may only begin the next of several files that were joined."""
@@ -355,6 +374,14 @@ def condense(lines: Iterable[str], log: Log, classifier: Classifier, labels: Lab
                 # A kernel's log holds no training data.
                 is_one, form = log.is_a_kernels, None
                 line, reading = record if is_one else (line, Reading("benign", "quoted_record", {}))
+            if number <= LINES_OF_A_FRAME and condenser.last_frame < 0:
+                log.begins_amid_an_error |= _continues_an_error(line, reading)
+            if number <= raised_by or reading.kind == "stack_frame":
+                key = labels.read(line, form) or condenser.section, reading.fields.get("rank")
+                if reading.kind == "stack_frame":
+                    condenser.frame(line, key)
+                elif reading.role == "benign" and (frames := condenser.tracebacks.get(key)):
+                    frames.source(line[:MAX_LINE_CHARS])
             if reading.kind == "stack_frame" and not _is_kept(reading):
                 condenser.last_frame = number
                 raised_by = number + LINES_OF_A_FRAME if 'File "' in line else 0
@@ -385,6 +412,11 @@ def condense(lines: Iterable[str], log: Log, classifier: Classifier, labels: Lab
         _date_by_later_lines(log.notes, enumerate(tail, number - len(tail) + 1), labels)
         log.ended = next(filter(None, map(stamps.wall, reversed(tail))), None)
         log.lines, log.last_uptime_s = number, stamps.uptime_s(line)
+
+
+def _continues_an_error(line: str, reading: Reading) -> bool:
+    is_a_frame = reading.kind == "stack_frame" and _TRACEBACK not in line
+    return is_a_frame or reading.kind == "chained_exception"
 
 
 def _record_in(line: str, classifier: Classifier) -> tuple[str, Reading] | None:

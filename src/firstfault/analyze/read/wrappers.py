@@ -3,11 +3,9 @@
 import csv
 import json
 import re
-import tempfile
 import tomllib
-import zlib
 from array import array
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from functools import lru_cache
@@ -16,6 +14,8 @@ from itertools import chain, islice
 
 import msgspec
 
+from firstfault.analyze.read import order
+from firstfault.analyze.read.order import Row, Unreadable
 from firstfault.evidence.logs import stamps
 from firstfault.evidence.logs.stamps import Stamp
 
@@ -25,9 +25,6 @@ FIRST_OBJECTS = 30
 MAX_LINES_OF_A_ROW = 2000
 MAX_ROW_CHARS = 1 << 20
 MAX_BROKEN_OBJECTS = 1000
-ORDER_WITHIN_ROWS = 20_000
-MIN_STEPS_BACK, ENOUGH_STEPS_BACK = 2, 50  # one may be a clock's, or another host's
-LINES_PER_PIECE = 1000
 
 _DATA = tomllib.loads((files("firstfault.analyze.read") / "wrappers.toml").read_text("utf-8"))
 _HEADINGS = [re.compile(each, re.ASCII) for each in _DATA["headings"]]
@@ -48,6 +45,7 @@ _EPOCH = re.compile(r"\d{10,19}(?:\.\d{1,9})?", re.ASCII)
 _ISO = re.compile(r"\d{4}-\d\d-\d\dT[\d:.]+Z", re.ASCII)
 _A_LEAP_YEAR = datetime(2000, 1, 1, tzinfo=UTC)
 _YEAR_AFTER_THE_DAY = re.compile(r", \d{4},? (?:@ )?")
+_ZONE_OF_A_COLUMN = re.compile(r" ?[(\[][\w /:+-]{1,40}[)\]]\s*$")
 _ONLY_A_TIME = re.compile(r"\d\d?:\d\d[\d:.,]*")
 _MAY_OPEN_ROWS = re.compile(r"""\s*\{|\[\s*(?:\{|$)|[\w@#."'() ,;\t|/-]{3,2000}$""")
 _OPENS_JSON = re.compile(r'\s*(?:\[\s*)?\{\s*"')
@@ -56,10 +54,6 @@ _BETWEEN_OBJECTS = re.compile(r'\s*(?:["\[\]{},]|```|$)')
 _NO_ROW = re.compile(r"[\s,;|:-]*$|```|#|//")
 _decode_object = json.JSONDecoder(strict=False).raw_decode
 _decode_row = msgspec.json.Decoder(dict[str, object]).decode
-
-
-# Its line in the file, its text, and its time as the collector wrote it.
-_Row = tuple[int, str, str]
 
 
 class Unwrapped:
@@ -72,10 +66,10 @@ class Unwrapped:
         self._lacks_messages = False
 
     def __iter__(self) -> Iterator[str]:
-        head, rest = _head(self._written)
+        head, rest = order.head_of(self._written, HEAD_LINES)
         lines, first = chain(head, rest), head[0] if head else ""
         if _STAMPED.match(first) or _FULL_DATE.match(first) or _JOURNALS_HEAD.match(first):
-            plain = self._in_order(_from_plain(*each) for each in enumerate(lines, 1))
+            plain = self._in_order(order.of_plain, (_from_plain(*x) for x in enumerate(lines, 1)))
         elif _RULE.fullmatch(first):
             plain = _ruled_sections(lines)
         elif heading := next((each for each in _HEADINGS if each.fullmatch(first)), None):
@@ -83,7 +77,7 @@ class Unwrapped:
         else:
             plain = lines
         rows = self._rows(head, enumerate(lines, 1))
-        return self._in_order(rows) if rows else plain
+        return self._in_order(order.of_export, rows) if rows else plain
 
     def number(self, line: int) -> int:
         """In the file, of the line that came so many-th."""
@@ -100,8 +94,8 @@ class Unwrapped:
             return f"has lines that are no rows, read as text: {some} line {self._first_unread:,}"
         return ""
 
-    def _rows(self, head: Sequence[str], lines: Iterator[tuple[int, str]]) -> Iterator[_Row] | None:
-        rows: Iterator[_Row]
+    def _rows(self, head: Sequence[str], lines: Iterator[tuple[int, str]]) -> Iterator[Row] | None:
+        rows: Iterator[Row]
         for at, line in enumerate(head[: MAX_LINES_ABOVE + 1]):
             if at and not _MAY_OPEN_ROWS.match(line):
                 continue
@@ -123,24 +117,26 @@ class Unwrapped:
             return ((n, *_from_row(_object(line) or {}, line)) for n, line in lines)
         return None
 
-    def _in_order(self, rows: Iterator[_Row]) -> Iterator[str]:
-        for number, text, _ in _oldest_first(rows):
+    def _in_order(
+        self, ordered: Callable[[Iterator[Row]], Iterator[tuple[int, str]]], rows: Iterator[Row]
+    ) -> Iterator[str]:
+        for number, text in ordered(rows):
             for line in text.removesuffix("\n").split("\n"):
                 self._numbers.append(number)
                 yield line
 
-    def _as_text(self, number: int, line: str) -> _Row:
+    def _as_text(self, number: int, line: str) -> Row:
         if not _NO_ROW.match(line):
             self._unread, self._first_unread = self._unread + 1, self._first_unread or number
         return number, line, ""
 
-    def _from_json(self, number: int, line: str) -> _Row:
+    def _from_json(self, number: int, line: str) -> Row:
         row = _object(line)
         return self._as_text(number, line) if row is None else (number, *_from_row(row, line))
 
     def _from_csv(
         self, lines: Iterator[tuple[int, str]], names: list[str], between: str
-    ) -> Iterator[_Row]:
+    ) -> Iterator[Row]:
         next(lines)
         for number, line in lines:
             held, quotes = [line], line.count('"')
@@ -155,7 +151,7 @@ class Unwrapped:
                 row = _as_row(names, each, between) if at > number else None
                 yield (at, *_from_row(row, "")) if row else self._as_text(at, each)
 
-    def _from_document(self, lines: Iterator[tuple[int, str]], number: int) -> Iterator[_Row]:
+    def _from_document(self, lines: Iterator[tuple[int, str]], number: int) -> Iterator[Row]:
         """The objects that hold a message, however they are nested. It keeps few in memory."""
         text, at, broken, is_whole = "", 0, 0, False
         while not (is_whole and at == len(text)):
@@ -188,25 +184,6 @@ class Unwrapped:
                 number, at = number + text.count("\n", start, end), end
             else:
                 at = start + 1
-
-
-class Unreadable(OSError):
-    """The rest of a file cannot be made out."""
-
-
-def _head(lines: Iterator[str]) -> tuple[list[str], Iterator[str]]:
-    """Its first lines, and the rest. Damage among them is raised only once they have been read."""
-
-    def raising(error: Exception) -> Iterator[str]:
-        yield from ()
-        raise error
-
-    head: list[str] = []
-    try:
-        head.extend(islice(lines, HEAD_LINES))
-    except (OSError, EOFError, zlib.error) as error:
-        return head, raising(error)
-    return head, lines
 
 
 def has_rows(head: bytes) -> bool:
@@ -278,7 +255,7 @@ def _names(header: str, between: str) -> list[str]:
 
 
 def _as_key(name: str) -> str:
-    return "_".join(name.lower().split())
+    return "_".join(_ZONE_OF_A_COLUMN.sub("", name).lower().split())
 
 
 def _holds_messages(names: Sequence[str]) -> bool:
@@ -317,21 +294,6 @@ def _cells(line: str, between: str) -> list[str]:
         return []
 
 
-def _oldest_first(rows: Iterator[_Row]) -> Iterator[_Row]:
-    """Log services put the latest row first. Rows that are sorted by time never go both ways."""
-    head: list[_Row] = []
-    before, back = None, 0
-    for row in islice(rows, ORDER_WITHIN_ROWS):
-        head.append(row)
-        if (now := _time(row[2])) is None:
-            continue
-        apart_s, before = now.since(before) if before else 0.0, now
-        back = 0 if apart_s > 0 else back + (apart_s < 0)
-        if apart_s > 0 or back == ENOUGH_STEPS_BACK:
-            break
-    return _backwards(chain(head, rows)) if back >= MIN_STEPS_BACK else chain(head, rows)
-
-
 def _time(written: str) -> Stamp | None:
     return stamps.wall(_YEAR_AFTER_THE_DAY.sub(" ", written, count=1))
 
@@ -353,17 +315,6 @@ def _as_iso(written: str) -> str:
     return f"{year}-{moment:%m-%dT%H:%M:%S.%f}{zone}"
 
 
-def _backwards(lines: Iterator[_Row]) -> Iterator[_Row]:
-    """By way of a temporary file, since the lines need not fit in memory."""
-    with tempfile.TemporaryFile() as spool:
-        pieces = []
-        while piece := list(islice(lines, LINES_PER_PIECE)):
-            pieces.append((spool.tell(), spool.write(msgspec.msgpack.encode(piece))))
-        for start, size in reversed(pieces):
-            spool.seek(start)
-            yield from reversed(msgspec.msgpack.decode(spool.read(size)))
-
-
 def _section(heading: re.Match[str]) -> str:
     """As `tail` heads a file. A section of several hosts is nobody's."""
     host = "" if "[" in heading["host"] or "," in heading["host"] else heading["host"]
@@ -381,7 +332,7 @@ def _ruled_sections(lines: Iterator[str]) -> Iterator[str]:
     yield held
 
 
-def _from_plain(number: int, line: str) -> _Row:
+def _from_plain(number: int, line: str) -> Row:
     if full := _FULL_DATE.match(line):
         zone = "+0000" if full["zone"] == "UTC" else ""
         line = f"{full['day']}T{full['time']}{zone}{line[full.end() :]}"
@@ -396,7 +347,7 @@ def _from_row(row: Mapping[str, object], otherwise: str) -> tuple[str, str]:
     stamp = f"{time} " if (time := _as_iso(written)) else ""
     label = f"{stamp}[host/{host}] " if host else stamp
     lines = message.rstrip("\r\n").replace("\r\n", "\n").replace("\n", f"\n{label}")
-    return label + lines if message else otherwise, time
+    return label + lines if message else otherwise, time or written
 
 
 def _message(row: Mapping[str, object]) -> str:
