@@ -70,24 +70,28 @@ def test_a_webhook_outlives_the_coordinator_that_owed_it(tmp_path, ledger, webho
     assert "&lt;!channel&gt;" in body["text"]
 
 
-def test_a_page_is_followed_by_word_that_the_job_has_recovered(ledger):
-    def due():
+@pytest.mark.parametrize("hours", [0, 60])
+def test_a_page_is_followed_by_word_that_the_job_has_recovered(ledger, hours):
+    def due(hours=0):
         history = History()
         for value in ledger.values:
             history.apply(value)
-        return owed(history, HooksTable(webhook="http://127.0.0.1/"), time.time_ns())
+        return owed(
+            history, HooksTable(webhook="http://127.0.0.1/"), time.time_ns() + hours * HOUR_NS
+        )
 
     (page,) = due()
     ledger.add(records.Note("hook", "delivered"), request_id=f"hook/{page.id}")
     assert not due()
     (replica,) = ledger.records(records.Ruling)[0].plan.replicas
     ledger.add(records.Admit((replica,)))
-    ledger.add(records.Healed((replica,)))
-    (word,) = due()
+    ledger.add(records.Healed((replica,)), wall_ns=time.time_ns() + hours * HOUR_NS)
+    assert not due(hours + 25)
+    (word,) = due(hours)
     assert word.id == f"{page.id}-over" and word.payload["incident"] is None
     assert word.payload["recovered"].status == "recovered" and "is over" in word.payload["text"]
     ledger.add(records.Note("hook", "delivered"), request_id=f"hook/{word.id}")
-    assert not due()
+    assert not due(hours)
 
 
 def test_a_webhook_is_left_alone_for_as_long_as_it_asks(tmp_path, ledger, webhook, monkeypatch):

@@ -86,6 +86,7 @@ class Brief(Struct, frozen=True, gc=False):
     hosts: tuple[str, ...]
     closed: str
     is_cleared: bool
+    latest_ns: int  # of its verdict, or of its recovery
 
 
 class Run(Struct):
@@ -300,6 +301,7 @@ class History:
             brief = Brief(
                 number, each.wall_ns, each.verdict.outcome, each.verdict.hosts,
                 each.closing.how if each.closing else "", bool(each.cleared_by),
+                each.recovered_wall_ns or each.wall_ns,
             )  # fmt: skip
             if number > len(self.briefs):
                 self.briefs.append(brief)

@@ -93,7 +93,7 @@ class Investigation:
         doubted = {host for hosts in self._troubled for host in hosts}
         handshakes = self._supplies.look(doubted, now_s)
         asks = self._inquiry.ask(case, unseen, probed, returning, vouchers, pulled, behind_s, now_s)
-        return asks + handshakes
+        return asks + handshakes + ([] if behind_s else self._inquiry.ask_anew(now_s))
 
     def hear(self, host: str, beat: Heartbeat, previous: Heartbeat | None) -> bool:
         """Returns whether it newly says that waiting may end on its host."""
