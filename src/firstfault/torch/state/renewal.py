@@ -41,9 +41,10 @@ class Renewal:
         self._safe = torch.serialization.get_safe_globals()  # which a state may hold whole
         entered = (each for each in shared if self._is_entered(each))
         self.in_part = {id(each) for each in entered if _methods(type(each), _METHODS[:1])}
-        for each in {id(each): each for each in (*shared, *own, *modules)}.values():
-            if methods := _methods(type(each), _METHODS + _OF_A_MODULE):
-                self._follow(each, methods)
+        holders = {id(each): each for each in (*shared, *own, *modules)}.values()
+        methods = {kind: _methods(kind, _METHODS + _OF_A_MODULE) for kind in {*map(type, holders)}}
+        for each in (each for each in holders if methods[type(each)]):
+            self._follow(each, methods[type(each)])
         held = [each for _, each in parts_of(on_load)] if type(on_load) is partial else []
         function = getattr(on_load, "func", on_load)
         holder = function.__self__ if type(function) is MethodType else None
