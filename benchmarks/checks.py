@@ -38,7 +38,7 @@ def shapes(size):
 
 def twin_for_free():
     backend = SimpleNamespace(home=lambda device: device)
-    group = SimpleNamespace(ranks=[0, 1], is_over=False, backend=backend, reduce=lambda _: 1)
+    group = SimpleNamespace(ranks=[0, 1], is_over=False, backend=backend, reduce=lambda *_: 1)
     return SimpleNamespace(group=group, exchange=lambda data: [data] * 2, wait_for=int)
 
 

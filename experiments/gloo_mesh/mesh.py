@@ -54,7 +54,7 @@ class Gloo:
     def home(self, device: torch.device) -> torch.device:
         return torch.device("cpu")
 
-    def reduce(self, tensor: torch.Tensor) -> Wait:
+    def reduce(self, tensor: torch.Tensor, may_round: bool = False) -> Wait:
         return _waiter(next(self._turns).allreduce([tensor]))
 
     def gather(self, whole: torch.Tensor, part: torch.Tensor) -> Wait:

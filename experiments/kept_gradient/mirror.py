@@ -12,7 +12,7 @@ def mirror(reduce=lambda tensor: None) -> Group:
 
     backend = SimpleNamespace(
         home=lambda device: device,
-        reduce=lambda tensor: done(reduce(tensor)),
+        reduce=lambda tensor, _=False: done(reduce(tensor)),
         messages=SimpleNamespace(exchange=lambda data: [data, data]),
         abort=done,
         close=done,
