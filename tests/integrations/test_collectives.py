@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+from functools import cache
 from pathlib import Path
 
 import pytest
@@ -12,11 +13,21 @@ pytest.importorskip("torch")
 REAL = {"barrier", "monitored_barrier", "broadcast"}
 
 
-def test_every_collective_by_any_import_meets_the_other_replicas_or_is_refused():
+@cache
+def printed():
     script = Path(__file__).with_name("every_collective.py")
-    found = json.loads(subprocess.check_output([sys.executable, script]))
+    return subprocess.check_output([sys.executable, script])
+
+
+@pytest.mark.xfail(strict=True, reason="no folder is known to be shared until then")
+def test_a_barrier_before_the_trainer_is_made_waits_for_the_other_replicas():
+    assert json.loads(printed())["before the trainer"] == {"barrier": "met"}
+
+
+def test_every_collective_by_any_import_meets_the_other_replicas_or_is_refused():
+    found = json.loads(printed())
     assert set(found.pop("framework").values()) == {"alone"}
-    assert found.pop("before the trainer") == {"barrier": "alone"}
+    assert found.pop("before the trainer")["barrier"] in ("alone", "met")
     assert len(found["dist"]) > 20 and len(found["nn"]) > 8
     for way, outcomes in found.items():
         real = REAL | {"broadcast_object_list"} if way == "dist" else REAL
