@@ -26,4 +26,14 @@ The adapters told a script that it had many ranks, and gave it a world of one. A
 
 ## Costs
 
-A meeting writes two small files and lists a folder a few times. A script that calls no collective has none in its steps.
+These are the training thread's CPU times for the added parts, on the 3.7 million parameters of `benchmarks/frameworks.py`, whose whole step took about 490 ms of CPU. Each is one mean of 200 calls, or 30 for the gradients. The whole step was not timed again.
+
+| Part | When | ms |
+|---|---|---|
+| Looking for weights that a pass moves | Each pass | 0.21 |
+| Seeding hooks alike, and putting the generators back | Each step under `Trainer`, each pass under Lightning | 0.15 |
+| Seeding a collator's own generators, where it has none | Each batch | 0.005 |
+| Scaling the averaged gradient | Each step with accumulation, under `Trainer` | 1.3 |
+| One meeting on a local disk, less the wait for twins | Each of the script's collectives | 0.46 |
+
+A meeting writes two small files and lists a folder a few times, so it will cost more on a network's storage. That was not measured. A script that calls no collective, and logs with `sync_dist` only in its passes, has none in its steps.
