@@ -67,11 +67,12 @@ def _across_replicas(plain: Any, real: Callable[..., Any], name: str) -> Callabl
 
 
 def _caller(frame: FrameType) -> tuple[bool, bool]:
-    is_for_a_metric = False
+    """Whether the script has asked, and whether for a metric. One that patches these has not."""
+    is_for_a_metric, is_a_patch = False, world.module_of(frame) not in _PASSING_ON
     while frame.f_back and world.module_of(frame) in _PASSING_ON:
         is_for_a_metric |= frame.f_code.co_name == "gather_for_metrics"
         frame = frame.f_back
-    return world.is_the_scripts(frame), is_for_a_metric
+    return world.is_the_scripts(frame) and not is_a_patch, is_for_a_metric
 
 
 def _joined(gather: Any, data: Any, shape: Callable[[torch.Tensor], torch.Tensor]) -> Any:
