@@ -28,7 +28,14 @@ CPU, and took 0.33 s. Lines of steps cost no more.
 | A lead only for a log that stops at the last step | A log that is cut earlier, or missing, shows less and would claim more |
 | **A lead for any doubt that leaves one host, and for any list that rests on missing lines alone** | Chosen |
 
-## The culprits that are no longer listed
+On the 1,720 generated incidents of the accuracy benchmark, one row moved. The 16 waiters that a monitor
+killed, with no host at fault, now name nobody.
+
+We also tried it where a launcher, RAS or NCCL speaks outright of one host. That took the culprit off
+the list in three reported incidents, and mended none. There the word is evidence and no mere gap, so
+those keep their one candidate.
+
+## The hosts that are no longer listed
 
 Each was the only candidate, and is now the first lead. None had been attributed.
 
@@ -37,6 +44,7 @@ Each was the only candidate, and is now the first lead. None had been attributed
 | `torch-216-dead-host`, `another-jobs-pod-was-evicted`, `eviction-before-the-job-began`, and their controls | One log just stops. Their keys now ask for that first lead, and no name |
 | The control of `caller-of-a-dead-host`, and the generated incidents in which a silent host has one file, or few that log steps | The same |
 | A dead host whose logs, or a hung rank whose dump, were not collected | A sound one's may be missing too |
+| `name-server-down-at-launch` | Its host was sound, and its name could not be looked up |
 | A rank that exits without a word, or is killed after a monitor's warning | A waiter ends in the same way |
 
 `kubectl-timestamps-hide-an-exception` would have joined them: a rank raises about its data after a

@@ -105,6 +105,18 @@ def test_an_error_outside_any_exchange_still_convicts(tmp_path, frames):
     assert judged(tmp_path, files) == ("attributed", (SOUND,))
 
 
+def test_an_errors_later_lines_may_tell_of_its_wait(tmp_path):
+    """DDP's collectives run within the backward pass, and leave no frame."""
+    error = raised("RuntimeError: OPS function error in a device kernel, code 6", 2)
+    later = "[rank2]: EI0006: Getting socket times out. The remote rank did not send its data"
+    assert judged(tmp_path, logs({1: ends(*error, later)}, lambda place: [])) == NOBODY
+
+
+def test_a_name_that_could_not_be_looked_up_leaves_no_list_of_one():
+    folder = Path(__file__).parents[1] / "bugs/reports/incidents/name-server-down-at-launch"
+    assert shown(analyze(folder).verdict) == ("lead", ("elm-09",))
+
+
 def test_a_neighbours_frames_are_not_taken_for_a_ranks_own(tmp_path):
     own = raised("KeyError: 'a'", 2)
     other = traceback(EXCHANGES["a collective"], reset()[-1], rank=3)

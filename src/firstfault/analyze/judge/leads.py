@@ -58,6 +58,8 @@ class Leads:
         has_one_end = finding.rule == "dead_path" and len(listed) < 2
         if has_one_end and len(hosts) > 1:
             return naming_nobody(finding, finding.summary, listed)
+        if is_stated and all("untried" in record.line.fields for record in self._evidence.leads):
+            return self.unless_alone(finding)  # nothing was sent to it
         if is_stated or not (is_in_doubt or finding.rule in _BY_ELIMINATION):
             return finding
         if any(map(self._may_have_got_it, listed)):
@@ -73,11 +75,8 @@ class Leads:
             summary = f"{finding.summary}, unless the last lines logged there were lost"
             nobody = naming_nobody(finding, summary, candidates)
             return replace(nobody, check=_IF_IT_WAS_CUT)
-        if len(candidates) == 1 < len(hosts):
-            summary = f"{finding.summary}, and a sound host could have left the same files"
-            return naming_nobody(finding, summary, candidates)
         if not unseen and hosts.intersection(listed) - self._waited:
-            return replace(finding, hosts=candidates)
+            return self.unless_alone(replace(finding, hosts=candidates))
         if not unseen:
             summary = f"{finding.summary}, and every host waited"
             return naming_nobody(finding, summary, candidates)
@@ -88,6 +87,12 @@ class Leads:
         if hosts.issubset(candidates) or len(candidates) > MAX_AMBIGUOUS_HOSTS:
             return naming_nobody(finding, summary, candidates)
         return replace(finding, hosts=candidates, summary=summary)
+
+    def unless_alone(self, finding: Finding) -> Finding:
+        if len(finding.hosts) != 1 or len(self._stories.hosts) < 2:
+            return finding
+        summary = f"{finding.summary}, and a sound host could have left the same files"
+        return naming_nobody(finding, summary, finding.hosts)
 
     def ranked(self, verdict: Verdict) -> tuple[HostLead, ...]:
         """An attributed verdict's are the hosts that may have failed beside those that it names."""

@@ -33,6 +33,8 @@ from firstfault.analyze.read.logfile import RIDDEN_OUT_STEPS, Log
 from firstfault.analyze.read.who import NOBODY, Who
 from firstfault.evidence.logs.stamps import Stamp
 
+LINES_OF_AN_ERROR = 5  # its later lines may tell of the wait
+
 # What a program that watches the whole job says of a node. `outright` weighs these.
 _STATEMENTS = frozenset(
     {"launch_failed", "ssh_failed", "evicted", "ras_missing", "ras_behind", "roll_call"}
@@ -259,7 +261,8 @@ class Stories:
                 for x in (*words, *self._words_of_waits.get("", ()))
             )
         return any(
-            x.log is error.log and x.note.first < error.note.last
+            x.log is error.log
+            and x.note.first < error.note.last + LINES_OF_AN_ERROR * x.who.is_a_process
             for x in words
             if x.who.rank in (None, error.who.rank)
         )
