@@ -19,6 +19,7 @@ thousand, and one starved rank or one `--disturbed` machine turned four checks o
 
 - A plan cannot come while the host's agent is down or cut off, while the job lacks hosts, or within a minute of the latest verdict. A late verdict is `deadline`'s to report.
 - A replica that has yet to train gets twice `resync_s` more, and a dead GPU the delay of its record.
+- A full restart that has asked for a survivor's save gets as long as the unsaved steps took. This was missed at first, and broke a test of `tests/policy`.
 - A replica that has been restarted three times, or a job past `max_full_restarts`, may wait for an operator. The checker counts the plans itself, and does not ask the product whether it is holding them.
 - A replica that pauses alone, or is parked for want of untouched hosts, need not train at the end.
 

@@ -40,6 +40,7 @@ def plans_come(run: Run) -> Iterator[str]:
                 until_s = min(until_s, hit.until_s)
             waited_s = deadline.stopped_for_s(run, part, until_s)
             due_s = _plan_due_s(run, hit) + _start_up_s(run, hit, struck)
+            due_s += _saving_s(run, hit.at_s, until_s)
             is_late = waited_s > due_s + SLACK_S and _could_plan(run, part, until_s - SLACK_S)
             if is_late and not _held(run, until_s) & struck:
                 yield f"fault {hit.fault.id!r} went for {waited_s:.0f} s without its plan"
@@ -116,6 +117,16 @@ def _start_up_s(run: Run, hit: Injected, struck: set[int]) -> float:
     steps = (step for step in run.steps if since_s < step.at_s < hit.at_s)
     has_trained = any(struck.issubset(step.members) for step in steps)
     return 0.0 if has_trained else STARTS * run.job.timing.resync_s
+
+
+def _saving_s(run: Run, from_s: float, to_s: float) -> float:
+    """A full restart waits for a survivor's save, as long as the unsaved steps took."""
+    asked = (made for made in run.decisions if isinstance(made.record, records.Rescue))
+    if not any(from_s <= made.at_s <= to_s for made in asked):
+        return 0.0
+    saves = (made for made in run.decisions if isinstance(made.record, records.Checkpointed))
+    saved_s = max((made.at_s for made in saves if made.at_s <= from_s), default=0.0)
+    return min(from_s - saved_s + run.scenario.timing.step_s, run.job.timing.collective_timeout_s)
 
 
 def _could_plan(run: Run, hit: Injected, at_s: float) -> bool:
