@@ -15,7 +15,7 @@
 #SBATCH --time=24:00:00
 #SBATCH --signal=B:USR1@600
 set -euo pipefail
-warned=false reason='' mark=job-$SLURM_JOB_ID.running
+warned=false preempted=false reason='' mark=job-$SLURM_JOB_ID.running
 trap 'warned=true' USR1 # at once, since a short job may be warned before it has started
 own=$SLURM_JOB_ID # which, for an array's last task, would stand for the whole array
 if [[ ${SLURM_ARRAY_JOB_ID:-} == "$own" ]]; then own+=_$SLURM_ARRAY_TASK_ID; fi
@@ -73,7 +73,7 @@ is_superseded() { # Slurm requeued the job while this node was cut off. The new 
   [[ $(record "$SLURM_JOB_ID") =~ JobState=RUNNING.*[[:space:]]Restarts=([0-9]+) ]] &&
     ((BASH_REMATCH[1] > ${SLURM_RESTART_COUNT:-0}))
 }
-unmark() { is_superseded || rm -f "$mark"; }
+unmark() { $preempted || is_superseded || rm -f "$mark"; }
 stop_now() { # as failed, if it was given up
   if runs && ! is_superseded; then firstfault stop --now --yes --wait 0 ${reason:+"--failed=$reason"} || true; fi
 }
@@ -86,6 +86,7 @@ is_preempted() { # in a grace time, Slurm has ended the steps, and has yet to en
 await_preemption() { # a script that exits by itself is not requeued
   if is_preempted; then
     echo "firstfault: the job is preempted; waiting for Slurm to end it" >&2
+    preempted=true
     stop_now
     while is_preempted; do sleep 2; done
   fi
@@ -198,7 +199,7 @@ save_and_requeue() { # within Slurm's KillWait, of which the requeue needs a lit
   if ((restarts)); then scontrol requeue "$own"; fi
 }
 
-export REQUEUED="Slurm requeued the job after its first node was lost, and restarts is 0"
+export REQUEUED="Slurm requeued the job before its script had ended, and restarts is 0"
 
 # With this script's node lost, nobody else records a cancellation or the time limit.
 # shellcheck disable=SC2317
@@ -259,7 +260,7 @@ task() {
   while has_ranks; do sleep 0.2; done
 }
 
-# Slurm also requeues a job when this script's node reboots. Only then is the mark left behind.
+# A run that Slurm ends, as for a preemption or a reboot, leaves its mark behind.
 if ((${SLURM_RESTART_COUNT:-0} && !restarts)) && [[ -e $mark ]]; then
   reason=$REQUEUED
 fi
@@ -273,10 +274,6 @@ srun --ntasks-per-node=1 --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0
 agents=$!
 
 finish() { # after scancel too. A job that is left running would have its hosts blamed for silence
-  # A node that shuts down ends this script too, but Slurm then still takes the job to run.
-  if [[ $(record "$SLURM_JOB_ID") =~ JobState=([A-Z]+) && ${BASH_REMATCH[1]} != RUNNING ]]; then
-    rm -f "$mark"
-  fi
   stop_now
   kill "$agents" 2>/dev/null || true
 }

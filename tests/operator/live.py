@@ -55,6 +55,10 @@ class Site:
         assert result.exit_code == code, result.output
         return result.output
 
+    def confirmed(self, command):
+        """The first answer that a majority confirms. On a busy machine, one may come without."""
+        return until(lambda: [said] if "no majority" not in (said := self(command)) else [])[0]
+
     def read(self, command):
         result = run(*command.split(), "-c", self.path, "--json")
         return json.loads(result.stdout) if result.stdout else {}

@@ -46,7 +46,7 @@ def test_an_incident_maintenance_and_a_post_mortem(site, tmp_path):
     until(lambda: site.read("explain")["incident"]["status"] == "recovered")
     assert "fallen off the bus" in site("explain")
     assert "fallen off the bus" in site("events --host h3 --lane urgent --grep XID")
-    assert site("hosts -s quarantined --hostlist") == "h3\n"
+    assert site.confirmed("hosts -s quarantined --hostlist") == "h3\n"
     assert "h2 was not blamed" in site("why h2")
 
     site.wait_for(ready_spares=["h2"])
@@ -83,7 +83,7 @@ def test_a_spare_leaves_the_pool_for_good_and_keeps_its_record(site):
     site.wait_for(parked=[1])
     site("spares add spare0 spare1")
     site.wait_for(condition="training")
-    assert site("hosts -s quarantined --hostlist") == "h3,spare1\n"
+    assert site.confirmed("hosts -s quarantined --hostlist") == "h3,spare1\n"
     assert "removed from the spare pool" in site("history")
 
 

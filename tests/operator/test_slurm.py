@@ -86,10 +86,11 @@ def test_a_job_that_cannot_go_on_gives_up_its_allocation(url, tmp_path, status, 
         (signal.SIGKILL, "RUNNING", 0, 1),
         (signal.SIGKILL, "RUNNING", 3, 2),
         (signal.SIGTERM, "RUNNING", 0, 1),
-        (signal.SIGTERM, "COMPLETING", 0, 2),
+        (signal.SIGTERM, "COMPLETING", 0, 1),
+        (signal.SIGTERM, "COMPLETING", 3, 2),
     ],
 )
-def test_a_script_runs_again_after_a_reboot_only_if_it_may(
+def test_a_script_runs_again_after_a_reboot_or_a_preemption_only_if_it_may(
     url, tmp_path, ending, state, restarts, starts
 ):
     env, copy = stage(tmp_path, end=FINISHED), tmp_path / "train.sbatch"
