@@ -10,6 +10,7 @@ from tests.ledger.cluster import RECOVER, is_recover, settled
 from tests.ledger.test_excusals import quorum
 from tests.ledger.test_ledger import agree, isolate, roll_back_beside_an_absent_member
 from tests.ledger.test_sick_and_strange import as_released_before, restart
+from tests.open_bugs import open_bug
 
 
 def recover(cluster, name, **options):
@@ -107,6 +108,18 @@ def test_recover_over_an_old_copy_of_a_disk_goes_on_without_a_record_and_later_s
     cluster.run(3)
     assert cluster.nodes["c0"].is_superseded
     assert cluster.values("c0") == [b"a"] and b"a" not in cluster.values("c2")
+
+
+@open_bug("an intact disk looks the same")
+def test_recover_over_an_old_copy_of_a_disk_loses_no_decision():
+    cluster = roll_back_beside_an_absent_member()
+    cluster._check = lambda name, node: None
+    with suppress(CannotRecover):
+        recover(cluster, "c2")
+        cluster.commit("c2", RECOVER)
+    cluster.start("c0")
+    cluster.run(3)
+    assert b"a" in cluster.values("c2")
 
 
 def test_an_old_copy_and_an_intact_disk_leave_the_same_evidence():

@@ -9,6 +9,7 @@ from firstfault.observe.supply import Supply
 from firstfault.recovery.laggards import Laggards
 from firstfault.recovery.planner import Planner
 from firstfault.recovery.supplies import Supplies
+from tests.open_bugs import the_rest_is_an_open_bug
 from tests.pool.ledgers import diagnose, refill, to_be_drained
 from tests.pool.site import PoolSite
 from tests.pool.test_conductor import Pool
@@ -253,3 +254,16 @@ def test_the_decider_gives_the_shared_suspect_a_place_again_once_it_has_passed()
         site.wait(15)
     assert (list(site.state.aside), site.runs("h3"), site.drained) == ([], True, [])
     assert site.outcomes("h3") == ["passed"] * 2
+
+
+def test_a_host_that_is_in_one_ambiguous_verdict_after_another_is_kept_out_at_last(request):
+    cluster = back_after(either("h2", "h3"))
+    for other in ("h0", "h4", "h6", "h1", "h5"):
+        assert cluster.state.replicas_on(["h3"])
+        cluster.fail(either("h3", other))
+        diagnose(cluster, h3="passed", **{other: "passed"})
+        if "h3" in cluster.state.aside:
+            break
+        refill(cluster)
+    the_rest_is_an_open_bug(request, "ambiguous verdicts are not counted")
+    assert "h3" in cluster.state.aside

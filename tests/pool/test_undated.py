@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from firstfault import records
 from tests.agent.driver import XID_79, Driver, orders
+from tests.open_bugs import open_bug
 from tests.pool.site import PoolSite
 
 
@@ -78,3 +79,11 @@ def test_a_line_that_would_not_have_convicted_asks_for_no_test(line):
     driver.do("on_undated_lines", [line], monitor=True)
     driver.wait(5)
     assert not driver.events() and len(driver.events("bulk")) == 1
+
+
+@open_bug("a repaired host leaves the same log")
+def test_a_broken_host_that_passes_its_tests_does_not_return_after_a_fatal_line():
+    site = PoolSite.training()
+    site.tell(told("h1", "a line"))
+    site.wait(15)
+    assert "h1" not in site.state.pool()

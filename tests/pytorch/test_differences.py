@@ -4,6 +4,8 @@ import struct
 
 import pytest
 
+from tests.open_bugs import the_rest_is_an_open_bug
+
 pytest.importorskip("torch")
 
 pytestmark = pytest.mark.job
@@ -149,10 +151,12 @@ def test_weights_that_part_after_a_copy_end_the_job_with_both_causes_and_no_host
     assert [line.split()[3] for line in done.told("Verdict")] == ["node1:"]  # for its death
 
 
-def test_a_weight_that_flips_in_a_joiners_only_twin_is_not_copied_to_it(job):
+def test_a_weight_that_flips_in_a_joiners_only_twin_is_not_copied_to_it(request, job):
     done = job(AFTER_A_COPY, "host", 1)
     assert all(note["weight"] < 100 for note in done.notes)
-    assert done.status == 1 and "Linear['weight'] differs between replica 1 and" in done.output
+    assert done.status == ("Linear['weight'] differs between replica 1 and" in done.output)
+    the_rest_is_an_open_bug(request, "nothing says which of the two is right, so the job fails")
+    assert done.status == 0
 
 
 LEFTOVER = """

@@ -12,6 +12,7 @@ from firstfault.job.view import View
 from firstfault.rank.driver.doubt import Doubt
 from firstfault.rank.numbers import summary
 from firstfault.rank.numbers.review import PATROL_STEPS
+from tests.open_bugs import open_bug, the_rest_is_an_open_bug
 from tests.rank.test_review import SIZES, Job, sound
 
 
@@ -172,10 +173,12 @@ def test_small_slips_that_keep_to_one_replica_name_it():
     assert outcomes(job) == {1: "ambiguous"}
 
 
-def test_a_script_that_begins_to_differ_in_one_replica_convicts_no_host():
+def test_a_script_that_begins_to_differ_in_one_replica_gets_no_host_named(request):
     job = Job(3, lambda replica, *_: 0.5 if replica == 0 else 1.0)
     patrol(job)
-    assert outcomes(job) == {0: "attributed"}  # as the origin only
+    assert outcomes(job) in ({}, {0: "attributed"})  # as the origin at most
+    the_rest_is_an_open_bug(request, "a broken host computes the same")
+    assert outcomes(job) == {}
 
 
 def test_a_script_that_differs_in_one_replica_for_a_while_is_an_origin_only_once():
@@ -191,20 +194,54 @@ def test_a_replica_that_is_back_from_sitting_out_does_not_lose_to_a_survivors_sp
     assert (job.train(witnesses=[1]), job.failed, job.losers) == ({0: 1.0}, set(), {0})
 
 
-def test_a_process_that_joins_between_two_loops_with_other_numbers_leaves_the_loop_unverified():
+def test_a_process_that_joins_between_two_loops_with_other_numbers_does_not_count(request):
     """The seal refuses one that lacks a tensor. A plain number is the script's to track."""
     job = Job(2, broken(1.5, 1))
     job.new = {1}
     next_loop(job)
-    assert job.train() == {0: 1.0, 1: 1.5} and job.memory.unverified and not job.losers
+    counted = job.train()
+    assert not job.losers
+    assert job.failed or (counted == {0: 1.0, 1: 1.5} and job.memory.unverified)
+    the_rest_is_an_open_bug(request, "the new loop may read by replica")
+    assert (counted, job.failed) == ({0: 1.0}, {1})
 
 
-def test_a_new_process_with_other_numbers_trains_on_in_an_unverified_loop():
+def test_nor_does_one_in_an_unverified_loop(request):
     job = Job(3, lambda by, *_: 1 + by / 2, calibrates=False)
     job.train()
     job.new, job.compute = {1}, lambda by, *_: 1 + by**2 / 4
-    assert job.train() == {0: 1.0, 1: 1.25, 2: 2.0}
+    counted = job.train()
     assert job.memory.unverified and not job.losers and outcomes(job) == {}
+    assert job.failed or counted == {0: 1.0, 1: 1.25, 2: 2.0}
+    the_rest_is_an_open_bug(request, "nothing compares it with the process that it replaces")
+    assert (counted, job.failed) == ({0: 1.0, 2: 2.0}, {1})
+
+
+@open_bug("only a patrol finds it, and nothing goes back to the last clean one")
+def test_a_small_error_between_two_patrols_does_not_stay_in_the_weights():
+    job = Job(3, broken(1.05, 1))
+    assert job.train() == sound(3)
+
+
+@open_bug("no spare is asked for a third result")
+def test_a_small_error_in_one_of_two_replicas_ends_once_a_patrol_has_seen_it():
+    job = Job(2, broken(1.25, 1))
+    patrol(job), patrol(job)
+    assert set(job.train().values()) == {1.0}
+
+
+@open_bug("it looks like a bad batch")
+def test_the_error_of_a_replica_that_trains_alone_is_not_applied():
+    job = Job(3, broken(1e3, 0))
+    job.replicas = range(1)
+    assert 1e3 not in job.train().values()
+
+
+@open_bug("the odd replica is never tried on other hosts")
+def test_an_error_from_the_first_step_on_is_not_applied_all_run():
+    job = Job(3, broken(10.0, 1), calibrates=False)
+    job.train(), patrol(job), patrol(job)
+    assert set(job.train().values()) == {1.0}
 
 
 @pytest.mark.parametrize(("replicas", "error"), [(1, 1e3), (3, 1.05)], ids=["alone", "small"])

@@ -15,6 +15,7 @@ from firstfault.rank.numbers.losses import Losses
 from firstfault.rank.numbers.measures import SUMS, Measure, to_bytes
 from firstfault.rank.numbers.review import Review
 from firstfault.rank.numbers.summary import Memory, Summary
+from tests.open_bugs import the_rest_is_an_open_bug
 
 
 class Job:
@@ -140,16 +141,16 @@ def test_a_sound_job_is_held_only_to_calibrate_and_patrol(replicas, noise):
 @pytest.mark.parametrize("lasts", [False, True], ids=["once", "lasting"])
 @pytest.mark.parametrize("calibrates", [True, False], ids=["later", "at the first step"])
 def test_a_wrong_gradient_is_replaced_and_only_its_replica_loses(
-    replicas, error, lasts, calibrates
+    request, replicas, error, lasts, calibrates
 ):
     job = Job(
         replicas, lambda by, _, n: error if by == 1 and (lasts or n == 1) else 1.0, 0, calibrates
     )
-    if error == 10 and lasts and not calibrates:  # as one replica could have by design
-        assert job.train()[1] == error
-        assert "replica 1 stands out" in job.memory.unverified
-        return
-    assert job.train() == sound(replicas)
+    counted = job.train()
+    if error == 10 and lasts and not calibrates:
+        assert job.losers or "replica 1 stands out" in job.memory.unverified
+        the_rest_is_an_open_bug(request, "one replica could have it by design")
+    assert counted == sound(replicas)
     assert (job.losers, job.memory.is_verified) == ({1}, True)
 
 

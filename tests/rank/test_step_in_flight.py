@@ -3,6 +3,7 @@
 from firstfault.job.view import View
 from firstfault.rank.driver import effects
 from firstfault.rank.driver.core import Driver
+from tests.open_bugs import open_bug
 from tests.rank.twins import Twins
 
 REPLACES_0 = View(number=1, regroup=1, epoch=1, healing=(0,), generations={0: 1})
@@ -33,3 +34,8 @@ def test_once_any_member_has_heard_of_the_plan_no_later_step_has_its_gradient():
     twins.carry_out(1, twins.drivers[1].learn(REPLACES_0))
     twins.both(Driver.offer)
     assert 8 not in members(twins.asked[0]) and members(twins.asked[1])[8] == (1,)
+
+
+@open_bug("its twin may have applied that step")
+def test_the_step_in_flight_does_not_have_it_either():
+    assert members(replaced_in_a_vote(False)[1])[8] == (1,)

@@ -4,6 +4,7 @@ from firstfault.effects import Send
 from firstfault.store.repair import Repair, RepairMessage, Stock, Survey
 from firstfault.wire.lives import NONCE_BITS, excusing
 from firstfault.wire.members import Members
+from tests.open_bugs import open_bug
 from tests.store.test_core import BATCHES, Group
 
 
@@ -170,3 +171,10 @@ def test_if_the_first_is_still_unrepaired_a_batch_of_those_two_is_as_if_never_se
         return group.disks, [each.unrepaired() for each in group.repairs.values()]
 
     assert left(BATCHES) == left([]) == ({"c0": [], "c1": [], "c2": []}, [(), (), ()])
+
+
+@open_bug("nothing is left that knew of it")
+def test_the_loss_of_such_a_batch_is_shown():
+    group = replace_two_disks_in_turn(BATCHES, waits=False)
+    group.settle()
+    assert any(group.disks.values()) or any(each.unrepaired() for each in group.repairs.values())

@@ -10,6 +10,7 @@ from firstfault.sim.physical.physics import Physics
 from firstfault.sim.virtual.host import Kernel
 from firstfault.sim.virtual.network import Network
 from firstfault.sim.virtual.run import run
+from tests.open_bugs import open_bug
 from tests.virtual.scenes import fault, outcome_of, scene
 from tests.virtual.test_innocents import REAL, answers, blind, hang_among_dead_agents
 
@@ -189,7 +190,10 @@ def blind_hang_in_long_steps(duration_s):
     )
 
 
-@pytest.mark.parametrize(("step_s", "within_s"), [(18.0, 60), (24.0, 77), (45.0, 140)])
+@pytest.mark.parametrize(
+    ("step_s", "within_s"),
+    [(18.0, 60), pytest.param(24.0, 60, marks=open_bug("it may be slow")), (24.0, 77), (45.0, 140)],
+)
 def test_a_blind_host_that_hangs_is_named_within_a_minute_or_three_steps(step_s, within_s):
     """Until then a slow host leaves the same evidence, as test_same_evidence.py shows."""
     hang_s = 5 * step_s + 1

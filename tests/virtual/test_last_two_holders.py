@@ -12,6 +12,7 @@ from firstfault.sim.fuzz import modes
 from firstfault.sim.rank.core import Rank
 from firstfault.sim.scenario import Scenario
 from firstfault.sim.virtual.run import play
+from tests.open_bugs import the_rest_is_an_open_bug
 from tests.virtual.scenes import fault, scene
 from tests.virtual.test_same_evidence import seen_by_agents
 
@@ -54,7 +55,7 @@ def test_nothing_says_which_may_train_on_so_both_restart_and_a_diagnosis_finds_t
     assert seen[0] == seen[1]
 
 
-def test_so_it_is_in_the_fuzzers_run_whose_joiner_is_admitted_and_no_step_is_lost():
+def test_so_it_is_in_the_fuzzers_run_whose_joiner_is_admitted_and_no_step_is_lost(request):
     """The checker knows which of the two is sound, and objects to nothing else."""
     scenario = validate(modes.draw("everything", 12300292).tables, Scenario)
     run = Run(scenario, play(scenario).observer.history)
@@ -64,5 +65,8 @@ def test_so_it_is_in_the_fuzzers_run_whose_joiner_is_admitted_and_no_step_is_los
     assert (joiner.step, joiner.pending) == (0, ())  # so it breaks no tie
     assert {host for _, host in convictions(run)} == {"h2"}
     assert [each.step for each in run.steps] == list(range(1, len(run.steps) + 1))
-    (objection,) = violations(run)
-    assert objection.endswith("though [2] could train on")
+    objections = list(violations(run))
+    assert all(each.endswith("though [2] could train on") for each in objections)
+    assert len(objections) <= 1
+    the_rest_is_an_open_bug(request, "nothing says which of the two may train on")
+    assert not objections

@@ -17,6 +17,7 @@ from firstfault.sim.physical.adapters import Adapters
 from firstfault.sim.physical.physics import Physics
 from firstfault.sim.rank.core import Rank
 from firstfault.sim.virtual.run import play
+from tests.open_bugs import open_bug
 from tests.virtual.scenes import fault, scene
 from tests.virtual.test_indistinct import probes_pass  # noqa: F401
 from tests.virtual.test_innocents import REAL, blind
@@ -298,3 +299,10 @@ def test_a_host_that_slows_down_as_its_agent_sleeps_looks_frozen_until_it_sits_o
     look_alike(
         [], frozen, slow, tables, lambda w: w.scheduler.now_s > run.zero_s + sit_out.at_s - 0.5
     )
+
+
+@open_bug("its next heartbeat is not yet due")
+def test_a_spare_that_is_cut_off_just_before_its_plan_costs_no_second_restart():
+    faults = fault("switch_down", "spare0", at_s=2.9), fault("gpu_fatal", "h1", at_s=3.0)
+    scenario = scene(*faults, job=FLAT | {"dp": 3})
+    assert len(Run(scenario, play(scenario).observer.history).plans) == 1
