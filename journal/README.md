@@ -181,6 +181,7 @@ These twenty decisions shape the product most.
 
 ## Testing
 
+- [The account of open bugs](the-account-of-open-bugs.md)
 - [Checks that changed for 0.4.0, and who read them](checks-that-changed-for-0.4.0.md)
 - [An outside test of 0.4.0](an-outside-test-of-0.4.0.md)
 - [An outside test of standbys and trees](an-outside-test-of-standbys-and-trees.md)
