@@ -16,7 +16,7 @@ The README lists each open bug under its kind, also if no fix is possible. Bugs 
 | Keep it, and add a second that asks for the right outcome | Chosen where a run is cheap, and where the first shows that two runs leave the same evidence |
 | Mark it once its other assertions have held, and then ask for the right outcome | Chosen for the rest (`tests/open_bugs.py`). A job of real processes runs once, and an earlier assertion still fails the test |
 
-That gave 23 expected failures, and one more virtual run of note in CI. Each was seen to fail. Where two runs leave the same evidence, the expected
+With new tests for rows that had none, that gave 30 expected failures. They add three virtual runs and one job of one rank to CI. Each was seen to fail. Where two runs leave the same evidence, the expected
 failure and its look-alike cannot both pass as they are written. A fix must bring new evidence, such as a spare's third result, and extend the test's set-up.
 
 The manual's contradictions were mended by saying what the code does. Five dropped targets are back in [performance](../docs/performance.md#targets),
@@ -40,7 +40,7 @@ survivors ran out of memory. No GPU could be had for their mends.
 
 ## The page
 
-An independent model tester found these in a browser, with simulated ranks. None has a test.
+An independent model tester found these in a browser, with simulated ranks. Only the goodput has a test.
 
 - A lead's card says both that it is a lead and that it is cleared.
 - A switch cannot be looked up, and its hosts are charged with its outage.

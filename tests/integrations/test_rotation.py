@@ -8,6 +8,7 @@ import pytest
 pytest.importorskip("torch")
 
 from firstfault.integrations.rotation import Rotation
+from tests.open_bugs import open_bug
 
 
 def rotate(rotation, steps):
@@ -51,3 +52,13 @@ def test_a_copy_of_a_run_removes_nothing_that_the_original_has_put_off(tmp_path)
     (copy := Rotation(tmp_path / "copy", 10, gone.append)).load_state_dict(first.state_dict())
     copy.end()
     assert not gone
+
+
+@open_bug("all that was put off goes as training ends")
+def test_a_rollback_after_the_end_finds_its_checkpoints_best(tmp_path):
+    for step in 10, 20:
+        (tmp_path / f"lineage-0/step-{step}").mkdir(parents=True)
+    gone = []
+    rotate(rotation := Rotation(tmp_path, 10, lambda path: gone.append(int(path.name))), range(21))
+    rotation.end()
+    assert 10 not in gone

@@ -7,10 +7,12 @@ from firstfault import records
 from firstfault.report import goodput, incidents
 from firstfault.report.costs import Charge, Costs
 from firstfault.report.history import History
+from firstfault.sim.checker.run import Run
 from firstfault.sim.history import Chosen
 from firstfault.sim.outcome import conclude
 from firstfault.sim.virtual.run import run
 from tests.decider.site import Site
+from tests.open_bugs import open_bug
 from tests.virtual.scenes import fault, scene
 
 TIMING = {"step_s": 2, "collective_timeout_s": 20, "resync_s": 6}
@@ -301,3 +303,20 @@ def test_a_full_restart_costs_its_own_time_though_the_steps_before_it_went_unhea
         history.apply(records.encode(entry))
     assert history.scopes == {"full": 1}
     assert goodput.report(history, None, history.rows[-1].wall_ns, None).lost_s >= 4
+
+
+@open_bug("short-handed steps are charged again when they are undone")
+def test_goodput_after_a_rollback_is_the_share_of_time_that_its_steps_took():
+    freeze, back = (
+        fault("host_freeze", "h1", at_s=14, for_s=15),
+        fault("rollback", step=10, at_s=40),
+    )
+    job, timing = (
+        {"tp": 1, "pp": 1, "dp": 2, "spares": 1},
+        {"step_s": 1, "collective_timeout_s": 600},
+    )
+    scenario = scene(freeze, back, job=job, timing=timing, duration_s=55)
+    history = history_of(observed := run(scenario))
+    report = goodput.report(history, None, history.rows[-1].wall_ns, None)
+    *_, last = (each for each in Run(scenario, observed).steps if each.at_s <= report.trained_s)
+    assert report.goodput == pytest.approx(last.step / report.trained_s, abs=0.03)

@@ -82,6 +82,22 @@ def test_no_checkpoint_holds_what_the_lines_after_its_loop_did_to_the_weights(jo
     assert [each.parent.name for each in tmp_path.glob("checkpoints/*/*/shard-0")] == ["step-10"]
 
 
+def test_nor_what_they_did_through_data(request, job, tmp_path):
+    text = """
+        import itertools
+        job.track(model, optimizer)
+        for step in itertools.islice(job.steps(99), 12):
+            with step:
+                train(step)
+        model.weight.data.round_()
+    """
+    job(text, hosts=1)
+    saved = sorted(each.parent.name for each in tmp_path.glob("checkpoints/*/*/shard-0"))
+    assert saved[0] == "step-10"
+    the_rest_is_an_open_bug(request, "`.data` moves no version")
+    assert saved == ["step-10"]
+
+
 def test_a_run_with_no_loop_exports_no_model_that_its_checkpoint_does_not_fit(job, tmp_path):
     text = """
         job.track(torch.nn.Sequential(model) if sys.argv[1] == "trains" else model, optimizer)

@@ -5,6 +5,7 @@ import pytest
 torch = pytest.importorskip("torch")
 
 from firstfault.torch.state.loads import Loads  # noqa: E402
+from tests.open_bugs import open_bug  # noqa: E402
 
 ADDS = """
     from cues import cue
@@ -82,3 +83,13 @@ def test_only_what_a_load_sets_is_first_put_back_as_it_was_built():
         part.setting = part.unsaved = part.worse = 7
         loads.load(holder, {"part": state}, Holds.load_state_dict)
     assert (part.state_dict(), part.unsaved) == (state | {"setting": 7}, 7)
+
+
+@open_bug("only tensors of one element are put back")
+def test_a_load_that_adds_to_a_larger_tensor_counts_it_once():
+    (part := Adds()).total = torch.zeros(1000)
+    (loads := Loads()).note_built([part])
+    state = part.state_dict() | {"total": torch.ones(1000)}
+    for _ in range(2):
+        loads.load(part, state, Adds.load_state_dict)
+    assert part.total.max() == 1

@@ -5,6 +5,7 @@ import itertools
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from itertools import islice
 from pathlib import Path
 
@@ -26,6 +27,7 @@ from firstfault.torch.loop.inputs import Inputs
 from firstfault.torch.state import heap, snapshot
 from firstfault.torch.state.own import Own
 from firstfault.torch.state.randomness import Randomness
+from tests.open_bugs import open_bug
 from tests.pytorch.workers import end_workers
 
 SIZE = 12
@@ -242,6 +244,22 @@ def test_a_source_with_a_state_may_give_longer_items_as_the_script_asks(monkeypa
     read(first := process(Tokens(at=0)), 7)
     monkeypatch.setattr(Tokens, "length", 10)
     assert read(process(Tokens(at=0), state=first.counted), 2) == [17, 27]
+
+
+@open_bug("a curriculum may have changed its items")
+def test_but_one_whose_samples_have_changed_is_refused():
+    class Rows(Counts):
+        first = 0
+
+        def __next__(self):
+            self.at += 1
+            return Rows.first + self.at
+
+    read(first := process(Rows(at=0)), 7)
+    Rows.first, items = 100, []
+    with suppress(RefusalError):
+        items = read(process(Rows(at=0), state=first.counted), 1)
+    assert not items
 
 
 def test_workers_give_their_items_in_an_order_that_can_be_repeated():

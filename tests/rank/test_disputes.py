@@ -288,3 +288,11 @@ def test_other_settings_in_an_unverified_loop_leave_the_very_evidence_of_an_easy
     easy.compute = lambda by, of, _: (1 + by / 2) * (0.5 if of == 1 else 1)
     faulty.train(), easy.train()
     assert faulty.review.twins == easy.review.twins
+
+
+@open_bug("a broken host would give the same")
+def test_a_batch_that_is_not_finite_counts_in_an_unverified_loop_as_under_ddp():
+    job = Job(3, lambda by, *_: 1 + by / 2, calibrates=False)
+    job.train()
+    job.compute = lambda by, of, _: math.nan if by == of == 1 else 1 + by / 2
+    assert 1 in job.train()

@@ -17,6 +17,7 @@ from firstfault.job.view import UNSEEN, Checkpoint, PassedOver, View
 from firstfault.rank.disk import Disk
 from firstfault.rank.folder import Fenced, Folder, UnseenFolderError
 from firstfault.rank.lineages import Shape, Unusable
+from tests.open_bugs import open_bug
 
 TWO_STAGES = Shape(tp=1, pp=2)
 KEPT = Path(__file__).parents[1] / "fixtures/checkpoints"
@@ -542,6 +543,14 @@ def test_listings_that_lag_refuse_no_job_and_change_no_restarts_checkpoint(tmp_p
     view, read = View(ledger=1, **restart(1, restore=Checkpoint(0, 20))), []
     lagging.read(view, lagging.origin(view), lambda file: read.append(file.read()))
     assert read == [b"1 20"]
+
+
+@open_bug("it goes by the listing that it has")
+def test_a_new_run_whose_listings_lag_starts_from_the_latest_checkpoint(tmp_path):
+    first, disk = Lineage(tmp_path, 1).save(10), Lagging(tmp_path)
+    disk.names("lineage-0")
+    first.save(20)
+    assert Folder(disk, TWO_STAGES, 0).origin(View(ledger=2)) == Checkpoint(0, 20)
 
 
 def test_a_replaced_writer_whose_listings_lag_harms_no_checkpoint_and_no_export(tmp_path):
