@@ -4,7 +4,7 @@ Twins show whether an error is shared at one moment. Earlier incidents show whet
 job from host to host. A failure *repeats* an earlier one with the same signature if it is
 
 - in the same rank, which has not trained in between; or
-- in another replica, at the step that failed then or at the next, which is given the lost batch.
+- in another replica at the step that failed then, or in the one that the next gives the lost batch.
 
 It is the job's once it has repeated on a second host. An exception or a wrong operation says more
 than a kill or a hang does, so in the same rank it is the job's whatever came between. All hangs
@@ -176,4 +176,22 @@ def _is_repeat(facts: Facts, precedent: Precedent, now: Failure) -> bool:
     if not then.step and precedent.trained_since:
         return False  # every new process says step 0, wherever the job is
     same_code = now.raised or shard(then.rank) == shard(now.rank)
-    return same_code and then.step <= now.step <= then.step + 1
+    is_next = now.step == then.step + 1 and _may_have_its_batch(facts, then, now)
+    return same_code and (now.step == then.step or is_next)
+
+
+def _may_have_its_batch(facts: Facts, then: Failure, now: Failure) -> bool:
+    """A step's lost batches are the lowest of the next, which go in order to those that stayed.
+
+    A witness repeats the first of those. Only ranks know who has a seat, if there are standbys.
+    """
+    view, replica = facts.view, facts.topology.replica
+    if now.healing or facts.job.standby:
+        return True
+    loser, taker = replica(then.rank), replica(now.rank)
+
+    def has_stayed(each: int) -> bool:
+        return each != loser and view.trains(each) and view.returned.get(each, 0) <= then.view
+
+    lost_before = sum(not has_stayed(each) for each in range(loser) if each != taker)
+    return sum(map(has_stayed, range(taker))) <= lost_before
