@@ -10,6 +10,7 @@ from collections.abc import Collection, Iterator, Sequence
 from itertools import islice, product
 
 from firstfault.attribution.case import Case
+from firstfault.attribution.reach import WITNESSES_NEEDED
 from firstfault.attribution.results import Draft, Need, Results
 from firstfault.attribution.verdict import FIRST_PROVISIONAL_RULES
 
@@ -31,11 +32,19 @@ def idle_neighbours(case: Case) -> Results:
 
 
 def above(case: Case, away: Collection[str]) -> tuple[str, ...]:
-    facts, reach = case.facts, case.reach
-    gone = {host for host in away if not (host in facts.silences and reach.kernel_answers(host))}
+    facts = case.facts
+    gone = {host for host in away if not _is_on_the_network(case, host)}
     if len(gone) < 2 or facts.bundle.rules_version < FIRST_PROVISIONAL_RULES:
         return ()
     return tuple(facts.topology.fabric.enclosing(gone, _clearing(case, gone)))
+
+
+def _is_on_the_network(case: Case, host: str) -> bool:
+    """A handshake counts for a while, so one from before the outage yields to those that fail."""
+    silence = case.facts.silences.get(host)
+    if silence is None or len(silence.unanswered_by) >= WITNESSES_NEEDED:
+        return False
+    return case.reach.kernel_answers(host)
 
 
 def _clearing(case: Case, gone: Collection[str]) -> Iterator[str]:

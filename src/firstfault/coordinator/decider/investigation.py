@@ -85,7 +85,7 @@ class Investigation:
         self._clocks.look(case, partial(self._roster.all_moved_at_s, now_s=now_s), now_s)
         if case and being_checked(self._state, self._roster, now_s):
             self._clocks.answer(())  # the job is starting, and a check has a time-out of its own
-        unseen = self._unseen(case, unheard_s, now_s)
+        unseen = self._unseen(unheard_s, now_s)
         returning = returns.candidates(self._state, self._roster, now_s)
         vouchers = witnesses(self._state, self._roster, now_s)[0] if returning else []
         behind_s = self._roster.behind_s(now_s) if self._roster.is_behind(now_s) else 0.0
@@ -163,21 +163,20 @@ class Investigation:
         suspects = self.suspected or now_s - self._suspected_at_s < self._roster.timing.settle_s
         return bool(suspects or self._open_evidence.lagging_since_s or unheard)
 
-    def _unseen(self, case: Case | None, unheard_s: dict[str, float], now_s: float) -> list[str]:
-        """Hosts whose reports are overdue, longest first."""
+    def _unseen(self, unheard_s: dict[str, float], now_s: float) -> list[str]:
+        """Hosts whose reports are overdue."""
         # A relay makes more reports. When many hosts are late, the cause is more likely a
-        # backlog, which those would feed. So then a majority must have missed them for a while.
+        # backlog, which those would feed. So then a majority must have missed them, and for longer.
         lagging, patience_s = self._open_evidence.lagging_since_s, self._roster.patience_s
         if len(unheard_s) > MANY_HOSTS:
-            silences = case.facts.silences if case else {}
-            unheard_s = {host: silence.for_s for host, silence in silences.items()}
-            patience_s = self._roster.timing.stall_limit_s / 2
+            unheard_s = self._roster.agreed_unheard_s(unheard_s, now_s)
+            patience_s *= 2
         elif self._open_evidence.stalled and len(lagging) <= MANY_HOSTS:
             unheard_s = {host: now_s - at_s for host, at_s in lagging.items()} | unheard_s
-        late = [
-            h for h, late_s in unheard_s.items() if late_s > patience_s and h in self._state.places
+        places = self._state.places
+        return [
+            host for host, late_s in unheard_s.items() if late_s > patience_s and host in places
         ]
-        return sorted(late, key=unheard_s.__getitem__, reverse=True)
 
     def _examine(
         self, unheard_s: dict[str, float], gone: tuple[Silence, ...], now: Now
