@@ -8,7 +8,7 @@
 | Keeps losing the packets of an unchanged script, which never sits out | A verdict |
 | Has such a verdict, a spare is ready, and the swap costs less than keeping it | A partial plan |
 | Has such a verdict with no plan, and is up to speed again | Its verdict closes as resumed |
-| Has such a verdict with no plan, and has lost its place | Its verdict closes as replaced |
+| Has such a verdict with no plan, and has lost its place | A test. Its verdict closes as replaced |
 
 If the host that takes over a slow one's place keeps up, that confirms the verdict. If it is slow
 from the start, the work is the cause. Then the first is released, and from then on a host in that
@@ -44,6 +44,7 @@ from firstfault.observe.roster import Roster
 from firstfault.observe.speeds import Speeds, Timed
 from firstfault.records import Entry, Plan, Record
 from firstfault.recovery.planner import Planner
+from firstfault.recovery.sanctions import Sanctions
 from firstfault.recovery.sit_out.company import Company
 from firstfault.recovery.sit_out.core import UNFORMED
 from firstfault.recovery.sit_out.shadows import has_lagged
@@ -222,7 +223,9 @@ class Laggards:
     def _follow_up(self, incident: Incident, seen: Laggard | None, now: Now) -> Record | None:
         state, (host,) = self._state, incident.verdict.hosts
         if host not in state.places:
-            return records.Close((records.Closing(incident.number, "replaced", LOST_ITS_PLACE),))
+            sanctions = Sanctions(state, now.wall_ns)
+            closing = sanctions.close(incident.number, incident.verdict, "replaced", LOST_ITS_PLACE)
+            return records.Close((closing,))
         if seen is None:
             # An unchanged script is not timed, so only a long time with no losses can show it.
             listened_s = now.mono_s - self._roster.listening_since_s

@@ -14,7 +14,8 @@ An absent host or a suspect comes back on probation, and a second origin within 
 quarantines it. An origin counts only if it cost a restart, and not if its verdict was ambiguous, a
 switch or a path explains it, or other hosts went away with it.
 
-Only a confirmed verdict strikes, and not hosts that went away together.
+Only a confirmed verdict strikes, and not hosts that went away together. A root that is still
+provisional is only kept out until it is back or tested.
 """
 
 from collections.abc import Collection, Mapping
@@ -108,9 +109,15 @@ class Sanctions:
         self._breaker = Breaker(state.standings, state.job, wall_ns)
 
     def close(
-        self, number: int, verdict: Verdict, how: How, reason: str, spared: Collection[str]
+        self,
+        number: int,
+        verdict: Verdict,
+        how: How,
+        reason: str,
+        spared: Collection[str] = (),
+        provisional: Collection[str] = (),
     ) -> Closing:
-        """Hosts that are `spared` stay in service."""
+        """Hosts that are `spared` stay in service. Nothing counts against the `provisional`."""
         confirmed = how == "confirmed"
         aside: dict[str, Aside] = {}
         struck: dict[str, None] = {}
@@ -119,6 +126,7 @@ class Sanctions:
                 if number in self._state.hosts.halted.get(host, ()):
                     continue  # it was held against the host while the plan waited
                 is_its_own = not (finding.trouble in OUTAGES and self._is_shared(host, verdict))
+                is_its_own &= host not in provisional
                 counts = self._state.runs_ranks(host) and is_its_own and finding.trouble != "cut"
                 why = None if host in spared else self._aside(host, finding, number, counts)
                 if why:
@@ -130,7 +138,8 @@ class Sanctions:
                         struck[host] = None
                     self._were_out.update([host] if is_an_outage else ())
         clears = tuple(n for f in verdict.findings if f.failure for n in f.failure.earlier)
-        return Closing(number, how, reason, aside, tuple(struck), clears)
+        early = bool(provisional) and all(host in provisional for host in verdict.hosts)
+        return Closing(number, how, reason, aside, tuple(struck), clears, early)
 
     def for_records(self, records: Mapping[str, str]) -> dict[str, Aside]:
         """For fatal records that get no verdict, each given in words under its host."""

@@ -70,6 +70,8 @@ def _action(incident: Incident, course: Course) -> str:
         return f"no plan yet: {incident.held}"
     if incident.status == "dismissed":
         return "no plan: the job moved again by itself"
+    if not incident.closing and incident.verdict.findings[0].trouble in ("slow", "flaky"):
+        return "no plan yet: it trains on until a spare is ready, and a swap costs less"
     return f"no plan was made: {incident.held}" if incident.held else "no plan was needed"
 
 
