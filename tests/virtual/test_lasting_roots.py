@@ -102,6 +102,12 @@ def test_hosts_that_share_a_verdict_share_its_plan():
     assert (len(job.answers), job.plans) == (1, [("partial", 0, 1)])
 
 
+@pytest.mark.xfail(strict=True, reason="an incident has one plan")
+def test_so_do_they_when_spares_are_short():
+    deaths = fault("nic_down", "h0", at_s=AT_S), fault("host_crash", "h1", at_s=AT_S + 1.5)
+    assert len(play(*deaths, job=LONE | {"dp": 5, "spares": 1}, for_s=58).paged) == 1
+
+
 def test_an_incident_is_not_over_while_one_of_its_roots_is_out():
     cluster = Cluster(spares=2)
     both = replace(verdict("h1", "h3", trouble="absent"), provisional=True)

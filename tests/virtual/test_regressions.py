@@ -5,9 +5,11 @@ from unittest.mock import Mock
 
 import pytest
 
+from firstfault import records
 from firstfault.attribution import controls
 from firstfault.config.loading import read_toml, validate
 from firstfault.recovery import retries
+from firstfault.sim.checker import violations
 from firstfault.sim.checker.deadline import DEADLINE_S, delays_s
 from firstfault.sim.checker.run import Run
 from firstfault.sim.checker.stops import only_the_stopped_are_dropped
@@ -124,10 +126,24 @@ def test_a_suspicion_that_comes_to_nothing_does_not_keep_a_replica_out_for_ever(
     assert violations_of(REGRESSIONS / "raise-beside-a-hung-rank-sitting-out.toml") == []
 
 
+def held_for_one_batch(*hosts):
+    """Each fails in the step after the last, in which it is dealt the batch that was lost."""
+    crashes = (
+        fault("rank_crash", host, id=host, cause="exception", at_s=9 + 4 * n)
+        for n, host in enumerate(hosts)
+    )
+    timing = {"step_s": 4.0, "collective_timeout_s": 60.0, "resync_s": 15.0}
+    job = {"tp": 1, "pp": 1, "dp": 5, "spares": 3}
+    scenario = scene(*crashes, job=job, timing=timing, operator_resumes=True, duration_s=90)
+    played = Run(scenario, run(scenario))
+    assert any(isinstance(each.record, records.Resume) for each in played.decisions)
+    return [text for text in violations(played) if text.startswith("held:")]
+
+
 def test_a_job_that_is_held_at_the_second_like_error_fails_its_run(monkeypatch):
+    assert held_for_one_batch("h4", "h0", "h1") == []
     monkeypatch.setattr(retries, "MAX_REPEATS", 1)
-    found = violations_of(REGRESSIONS / "three-like-errors-and-a-resume.toml")
-    assert any(text.startswith("held: the job needed `resume`") for text in found)
+    assert held_for_one_batch("h4", "h0")[0].startswith("held: the job needed `resume`")
 
 
 def test_restarting_both_sides_of_a_mismatch_is_needless_if_a_third_replica_can_be_seen():
