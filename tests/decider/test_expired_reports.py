@@ -13,9 +13,10 @@ def asked_within(site, seconds):
 
 
 def test_each_such_host_is_asked_for_a_new_report_but_not_at_once_or_at_every_look():
-    site = Site.training()
+    site = Site()
     timing = site.job.timing
     site._reported.update(h1=7, h4=9)
     assert asked_within(site, timing.settle_s) == []
+    site._reported.update(h2=3)  # which is on its way
     asked = asked_within(site, 4 * timing.settle_s)
     assert set(asked) == {"h1", "h4"} and len(asked) <= 4

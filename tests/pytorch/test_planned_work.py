@@ -159,9 +159,12 @@ def test_a_rollback_outlasts_a_kill_and_deletes_no_later_checkpoint(run, tmp_pat
     client = connect(next(job.run.folder.glob("*/firstfault.toml")), (), None)
     until(lambda: client.status().checkpoints[2:])
     assert "it keeps those of steps" in job.do("rollback", 11, status=1)
+    (tmp_path / "hold").touch()  # or the step may be pruned while a slow command starts
+    until((tmp_path / "held").exists)
     step = client.status().checkpoints[2]
     command = job.begin("rollback", step)
     until(lambda: job.run.told("Plan: epoch 2"))
+    (tmp_path / "hold").unlink()
     saved = set(tmp_path.glob("checkpoints/lineage-0/step-*/shard-0"))
     until(lambda: job.latest(0)["generation"] == 2)
     os.kill(job.latest(0)["pid"], signal.SIGKILL)

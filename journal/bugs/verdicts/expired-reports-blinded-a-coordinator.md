@@ -7,7 +7,9 @@
 **Cause.** A host counts only while the report that its heartbeat names is at the coordinator. A calm host makes no new one, and a large job's hosts report a stall only when
 asked. Only hosts that count were asked. So nothing ended the wait for a report that no store had.
 
-**Fix.** A coordinator that has had no report of a host for three settle times, and is not behind, asks for a new one. It asks 512 hosts at a look, and each at most twice in a stall limit.
+**Fix.** A coordinator that still lacks the report in a host's first heartbeat after three settle times, and is not behind, asks for a new one. It asks 512 hosts at a look, and each at most twice in a stall limit.
+
+**A wrong first form** asked any host with no report here. Where reports were only 30 s late, each new one began that wait again, and a hang went unnamed. `tests/virtual/test_large_jobs.py` caught it.
 
 **Cost.** One report from each such host after a start.
 
