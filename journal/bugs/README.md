@@ -73,6 +73,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A long section of over six hours failed its peers' calls](agent/long-section-over-six-hours.md)
 - [The library's own metric line killed a rank when the agent's disk was full](agent/metric-line-kills-rank.md)
 - [A released host was convicted again by a MIG instance's old gauge](agent/mig-instances-shared-a-gauge.md)
+- [Ranks of 0.3.0 were not told from this release's](agent/old-ranks-were-not-told-apart.md)
 - [Only NVIDIA's records outlasted a reboot](agent/only-nvidias-records-outlasted-a-reboot.md)
 - [A host's own name meant loopback](agent/own-name-on-loopback.md)
 - [`stop` left an observe-only job training](agent/stopping-an-observed-job.md)
@@ -94,26 +95,33 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A host that raised was left out, since another claimed its ranks](analyze/a-culprit-whose-ranks-were-contested.md)
 - [A cut log looks like a dead host's](analyze/a-cut-log-looks-like-a-dead-hosts.md)
 - [A dead peer's victim was convicted](analyze/a-dead-peers-victim-was-convicted.md)
+- [A doubt left one candidate](analyze/a-doubt-left-one-candidate.md)
 - [A dump that was not collected convicted its rank](analyze/a-dump-that-was-not-collected-convicted-its-rank.md)
 - [A failure to reach an address convicted its host](analyze/a-failure-to-reach-an-address.md)
+- [The rank that gathered a damaged object was named](analyze/a-gathered-object-that-was-damaged.md)
 - [A gauge's label was read as the kernel's line](analyze/a-gauges-label-quotes-the-driver.md)
 - [A journal with full dates lost its hosts' names](analyze/a-journal-with-full-dates.md)
 - [A kernel log's zone cannot be seen](analyze/a-kernel-logs-zone-cannot-be-seen.md)
+- [A kernel that gave up a wait convicted its host](analyze/a-kernel-that-gave-up-a-wait.md)
 - [A late kill got its victim convicted](analyze/a-kill-that-was-reported-late.md)
 - [A later start hid the failure before it](analyze/a-later-start-hid-the-failure.md)
 - [A log folder that two jobs used](analyze/a-log-dir-that-two-jobs-used.md)
 - [A log that is full of NUL bytes was read as noise](analyze/a-log-full-of-nuls.md)
 - [A log that could not be read convicted its host](analyze/a-log-that-shows-nothing.md)
+- [With a log missing, the host that hung was cleared](analyze/a-missing-log-cleared-the-hung-host.md)
+- [A NaN named the last stage](analyze/a-nan-named-the-last-stage.md)
 - [A survivor that caught its peer's error was convicted](analyze/a-peers-error-with-no-rank.md)
 - [A rank that exited 0 early gave "out of order" on every host](analyze/a-rank-that-finished-early.md)
 - [An earlier, larger job's rank was mixed into the last](analyze/a-rank-that-the-last-job-lacks.md)
 - [A record from boot convicted a host](analyze/a-record-from-boot.md)
 - [A record under the key `content` was taken for training data](analyze/a-record-under-the-key-content.md)
 - [A rejected proof lost its lead](analyze/a-rejected-proof-lost-its-lead.md)
+- [Drivers from 610 on asked for a reset in words that convicted nobody](analyze/a-reset-in-the-new-drivers-words.md)
 - [A reversed journal was read backwards under its heading](analyze/a-reversed-journal-under-its-heading.md)
 - [A row's date was dropped, so an old Xid convicted](analyze/a-rows-date-was-dropped.md)
 - [A run's name was taken for a host's](analyze/a-runs-name-was-taken-for-a-hosts.md)
 - [A second culprit that only waited](analyze/a-second-culprit-that-only-waited.md)
+- [A sound host was called broken for another host's Xid](analyze/a-shippers-name-on-every-row.md)
 - [A node with a slow clock lost its logs in a shared folder](analyze/a-slow-clock-in-a-shared-folder.md)
 - [A sweep of one-host tasks is taken for one job (open)](analyze/a-sweep-of-one-host-tasks-was-merged.md)
 - [A waiter is known by its times](analyze/a-waiter-is-known-by-its-times.md)
@@ -130,15 +138,19 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [An event of an earlier pod of the same name was judged](analyze/an-event-of-an-earlier-pod.md)
 - [An exit without a word was taken for a fault](analyze/an-exit-without-a-word-was-taken-for-a-fault.md)
 - [An export with its latest row first named nobody](analyze/an-export-with-its-latest-row-first.md)
+- ["Recover IMEX Domain" got sound hosts drained](analyze/an-imex-domains-recovery.md)
 - [One file server's return hid another's loss](analyze/another-file-servers-return.md)
 - [Another job's pod or node was blamed](analyze/another-jobs-pod-or-node.md)
 - [Another program's OOM kill convicted its host](analyze/another-programs-oom-kill.md)
 - [Wrong answers that the files cannot settle](analyze/answers-that-the-files-cannot-settle.md)
 - [Culprits that the files name were left out](analyze/culprits-that-were-left-out.md)
 - [Data that quotes an error was a hardware record](analyze/data-that-quotes-an-error.md)
+- [DDP's check of shapes named the host that checked](analyze/ddps-check-named-the-checker.md)
 - [Dumps cannot tell the ends of a send apart](analyze/dumps-cannot-tell-the-ends-of-a-send-apart.md)
 - [One job-wide error convicted hosts when ranks printed it at once](analyze/errors-mixed-within-a-line.md)
 - [Waiters and bystanders were convicted of their own errors](analyze/errors-that-came-of-another-host.md)
+- [HCCL's time-out convicted the waiter](analyze/hccls-time-out.md)
+- [Logs that were joined by `cat` made the sound hosts the candidates](analyze/joined-logs-cleared-the-hung-host.md)
 - [More ways for a log not to be whole](analyze/logs-that-are-not-whole.md)
 - [Nodes count their attempts apart](analyze/nodes-count-their-attempts-apart.md)
 - [Nodes that share a log folder were dropped](analyze/nodes-that-share-a-log-dir-were-dropped.md)
@@ -150,7 +162,11 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [Ray's folded repeats turned a shared error into convictions](analyze/rays-folded-lines.md)
 - [Rows in a third zone outweighed the program's own stamps](analyze/rows-in-a-third-zone.md)
 - [Rows of JSON were taken for a dump](analyze/rows-of-json-taken-for-a-dump.md)
+- [An export with its latest row first was read backwards](analyze/rows-whose-times-were-not-read.md)
 - [A silent culprit was no candidate in a shared file, or after a restart](analyze/silent-culprits-among-the-candidates.md)
+- [Logs that were cut by `tail` convicted a victim](analyze/tail-cut-off-a-time-out.md)
+- [The caller of a dead host was named](analyze/the-caller-of-a-dead-host.md)
+- [The host whose rank came in time was named](analyze/the-only-rank-that-came-in-time.md)
 - [The victim of a vanished host](analyze/the-victim-of-a-vanished-host.md)
 - [A colour's reset changed a verdict](analyze/tputs-colour-reset.md)
 - [Of two jobs' folders, the earlier job's error was judged](analyze/two-jobs-folders-with-one-progress-bar.md)
@@ -158,16 +174,24 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 
 ## Checkpoints
 
-- [A rehearsal waited for news that only a few hosts get](checkpoints/few-hosts-hear-of-a-checkpoint.md)
+- [A restart that nobody could inform passed over saved checkpoints](checkpoints/a-blind-restart-passed-over-checkpoints.md)
 - [A checkpoint held what the lines after its loop did](checkpoints/a-checkpoint-held-later-lines.md)
+- [A save whose writer died was not repeated](checkpoints/a-dead-writers-save-was-not-repeated.md)
 - [An optimizer got back a group that its script had dropped](checkpoints/a-dropped-group-came-back.md)
+- [`start --fresh` resumed an unchanged script](checkpoints/a-fresh-start-resumed-an-unchanged-script.md)
 - [A job whose only loop was guarded exported its first weights](checkpoints/a-guarded-loop-exported-its-first-weights.md)
 - [A rank that woke could void a lineage that had trained](checkpoints/a-late-void-lost-a-lineage.md)
 - [A lead that had sat out still led](checkpoints/a-lead-that-sat-out-still-led.md)
+- [A look that failed reported an empty folder](checkpoints/a-look-that-failed-found-nothing.md)
 - [A mended count lagged by a batch](checkpoints/a-mended-count-lagged.md)
 - [A run with no loop exported untrained weights](checkpoints/a-misfit-exported-untrained-weights.md)
+- [`start_from` with a new, unseeded head failed the job](checkpoints/a-new-head-left-twins-apart.md)
+- [A new writer listed no checkpoints](checkpoints/a-new-writer-listed-no-checkpoints.md)
 - [A paused rehearsal lost or moved a real run's newer file](checkpoints/a-paused-rehearsal-lost-a-newer-file.md)
 - [A plan named a checkpoint that its ranks passed over](checkpoints/a-plan-named-a-checkpoint-at-a-break.md)
+- [A plan named a checkpoint that its writer then deleted](checkpoints/a-plan-named-what-was-then-deleted.md)
+- [A power loss took a file that `job.write` had written](checkpoints/a-power-loss-took-a-written-file.md)
+- [A refused run deleted the last copy of a checkpoint](checkpoints/a-refused-run-deleted-the-last-copy.md)
 - [A rehearsal lost a file that was saved before `join`](checkpoints/a-rehearsal-missed-a-save-before-join.md)
 - [A rehearsal overwrote a real export](checkpoints/a-rehearsal-overwrote-an-export.md)
 - [A rehearsal put two files back into one](checkpoints/a-rehearsal-put-two-files-into-one.md)
@@ -175,26 +199,44 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A rehearsal left its weights under a real file's second name](checkpoints/a-rehearsal-skipped-a-second-name.md)
 - [A rehearsal took a newer real file for its own](checkpoints/a-rehearsal-took-a-newer-file-for-its-own.md)
 - [A rehearsal's command replaced a real file](checkpoints/a-rehearsals-command-replaced-a-file.md)
+- [A rerun failed at an epoch's mean loss if a scheduler stepped after it](checkpoints/a-rerun-failed-at-an-epochs-mean.md)
+- [A rerun on a full disk held no copy of its checkpoint](checkpoints/a-rerun-on-a-full-disk-held-no-copy.md)
 - [After a restore, a job with an unmounted folder trained from step 0](checkpoints/a-restore-forgot-the-checkpoint.md)
+- [A rollback opened a phase that had ended](checkpoints/a-rollback-reopened-an-ended-phase.md)
+- [A rollback took a folder of late files for its checkpoint](checkpoints/a-rollback-took-late-files-for-a-checkpoint.md)
+- [A rollback's test raced the pruning](checkpoints/a-rollbacks-test-raced-the-pruning.md)
 - [`job.sampler` resumed with another batch size](checkpoints/a-sampler-resumed-with-another-size.md)
+- [A job with a sharded optimizer was refused its own export](checkpoints/a-sharded-optimizer-was-refused-its-own-export.md)
+- [On slow storage the sound writer sat out](checkpoints/a-slow-folder-dropped-the-writer.md)
 - [A stop exported weights that were not finite](checkpoints/a-stop-exported-weights-that-were-not-finite.md)
+- [A `stop` that SIGTERM cut short reported success](checkpoints/a-terminated-stop-reported-success.md)
 - [A replacement's write returned too soon](checkpoints/a-write-returned-too-soon.md)
 - [A write that closed its file failed](checkpoints/a-write-that-closed-its-file-failed.md)
 - [A write was dropped in silence](checkpoints/a-write-was-dropped-in-silence.md)
 - [A run that trained nothing claimed the folder](checkpoints/an-empty-loop-claimed-the-folder.md)
+- [An export lacked what a checkpoint restores](checkpoints/an-export-lacked-what-a-checkpoint-restores.md)
+- [A job that started from an export skipped a batch](checkpoints/an-export-skipped-a-batch.md)
 - [An older ledger's default went on restarting a script](checkpoints/an-older-ledgers-restarts.md)
 - [The first resume after an upgrade overwrote an export](checkpoints/an-upgrade-overwrote-an-export.md)
 - [A mended loader resumed in its first epoch's order](checkpoints/an-upgrade-resumed-in-the-first-order.md)
+- [After an upgrade, the phase in which the job had stopped ended early](checkpoints/an-upgrade-shortened-a-phase.md)
 - [A mended loop over epochs skipped them](checkpoints/an-upgrade-skipped-its-epochs.md)
 - [A network blip as a job started deadlocked a replica](checkpoints/blip-at-start-strands-replica.md)
 - [A complete checkpoint was ignored because its writer died](checkpoints/checkpoint-unknown-to-the-ledger.md)
 - [Checkpoints pile up while no coordinator is reached](checkpoints/checkpoints-pile-up-without-a-coordinator.md)
 - [Deleting an earlier run's checkpoints restarted training at step 0](checkpoints/deleted-checkpoints-restart-at-0.md)
 - [A run began at step 0 though its checkpoint was in the folder](checkpoints/deleted-then-cancelled-starts-at-0.md)
+- [A rehearsal waited for news that only a few hosts get](checkpoints/few-hosts-hear-of-a-checkpoint.md)
 - [No last checkpoint once the batch script's node was lost](checkpoints/no-checkpoint-after-the-batch-node-was-lost.md)
+- [No twin made an export that the lead could not](checkpoints/no-twin-made-the-export.md)
 - [With one checkpoint kept, a restart could not go back](checkpoints/one-kept-checkpoint-left-no-way-back.md)
 - [A released checkpoint's best weights were loaded into the live model](checkpoints/released-best-replaces-weights.md)
 - [A rerun failed if a live run pruned its checkpoint as it began](checkpoints/rerun-whose-checkpoint-is-pruned.md)
+- [`start_from` dropped entries of tracked state](checkpoints/start-from-dropped-entries.md)
+- [`start_from` filled a new model with another's weights](checkpoints/start-from-filled-a-new-model.md)
+- [`start_from` trained the epochs that had ended again](checkpoints/start-from-trained-ended-epochs-again.md)
+- [`start_from` undid lines that had never run before](checkpoints/start-from-undid-the-first-lines.md)
+- [The next run undid a rollback](checkpoints/the-next-run-undid-a-rollback.md)
 
 ## Launcher
 
@@ -215,6 +257,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A node took the last job's end for its own](launcher/a-node-took-the-last-jobs-end.md)
 - [A paused `run` command took its coordinator for lost](launcher/a-paused-command-gave-up.md)
 - [A preempted elastic job was COMPLETED, and not requeued](launcher/a-preempted-job-completed.md)
+- [A preemption ran an unchanged script again, over its checkpoint](launcher/a-preemption-ran-the-script-again.md)
 - [A rank of several workers](launcher/a-rank-of-several-workers.md)
 - [Under Slurm, a reboot ran a script again over its checkpoint](launcher/a-reboot-ran-the-script-again.md)
 - [A receive from anyone was not counted](launcher/a-receive-from-anyone-was-not-counted.md)
@@ -268,6 +311,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [Decisions wait after a majority has restarted](ledger/a-majority-that-restarted-waits.md)
 - [A peer's message ended a coordinator](ledger/a-peers-message-ended-a-coordinator.md)
 - [A plain `recover` gave up acknowledged events](ledger/a-plain-recover-gave-up-bulk-events.md)
+- [Bundles were deleted before a raised `keep_hours`](ledger/a-raised-keep-hours-was-ignored.md)
 - [A fatal record that bore a lost slot came too late](ledger/a-record-that-bore-a-lost-slot.md)
 - [A request was refused, and then took effect](ledger/a-refused-request-took-effect.md)
 - [A coordinator restarted itself over damage, and so ended the quorum](ledger/a-repair-ended-the-quorum.md)
@@ -292,6 +336,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [An excusal outlived its member, and the ledger forked](ledger/an-excusal-outlived-its-member.md)
 - [An excusal had no timer](ledger/an-excusal-with-no-timer.md)
 - [An old post convicted a sound host in a new ledger](ledger/an-old-post-convicted-in-a-new-ledger.md)
+- [Bundles were deleted while the disk had room](ledger/bundles-went-while-the-disk-had-room.md)
 - [Epochs were used again after a restored ledger had grown](ledger/epochs-after-a-partly-regrown-ledger.md)
 - [A host could not be evicted again after a restore](ledger/no-eviction-after-a-restore.md)
 - [No warning in a replacement's first moments](ledger/no-warning-for-a-new-life.md)
@@ -307,6 +352,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 
 ## Operator
 
+- [`backup` exited 0, and its copy lacked acknowledged events](operator/a-backup-lacked-events.md)
 - [A burn-in of a new host exited 1, though it ran](operator/a-burn-in-of-a-new-host-exited-1.md)
 - [A job that was cancelled after it lost Slurm's first node never ended](operator/a-cancelled-job-with-no-first-node.md)
 - [After the ranks' command was changed, `status` only asked for spares](operator/a-changed-command-went-unmentioned.md)
@@ -333,6 +379,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A lone coordinator refused a ledger that had been moved aside](operator/a-lone-ledger-moved-aside.md)
 - [A lone coordinator began a new ledger over a damaged one](operator/a-lone-ledger-with-no-start.md)
 - [A long hostlist did not fit a URL](operator/a-long-hostlist-did-not-fit-a-url.md)
+- [The webhook never heard that an incident of over a day was over](operator/a-long-incident-was-never-over.md)
 - [Every plain full restart called for attention](operator/a-needless-call-for-attention.md)
 - [A newcomer refused a member that its file lacked](operator/a-newcomer-refused-a-member.md)
 - [The page looped without drawing](operator/a-page-that-looped.md)
@@ -341,6 +388,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A fatal record of a host that the job did not list was dropped](operator/a-record-outside-the-job.md)
 - [A coordinator that was behind refused for good](operator/a-refusal-from-behind.md)
 - [`stop` was refused on a state that no majority had confirmed](operator/a-refusal-on-an-old-state.md)
+- [A request that was refused was carried out later](operator/a-refused-request-was-carried-out-later.md)
 - [A released host was drained](operator/a-released-host-was-drained.md)
 - [A replica that was parked from the start cost nothing](operator/a-replica-parked-from-the-start-cost-nothing.md)
 - [A batch script that outlived its requeue could stop the new run](operator/a-requeued-batch-script-stopped-its-successor.md)
@@ -348,10 +396,12 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A slow host that kept its place was charged too little](operator/a-slow-host-that-stayed-cost-too-little.md)
 - [A slow host was charged for whole steps](operator/a-slow-host-was-charged-whole-steps.md)
 - [Under a slow majority, train.sbatch asked for no checkpoint and `run` never began](operator/a-slow-majority-confirmed-no-status.md)
+- [A sound backup read as damaged](operator/a-sound-backup-read-as-damaged.md)
 - [A spare's fault explained other hosts' errors](operator/a-spare-explained-others-errors.md)
 - [A spare behind a dead path gave no reason for not being ready](operator/a-spare-that-was-not-ready-gave-no-reason.md)
 - [A coordinator with another history was believed](operator/a-stranger-was-believed.md)
 - [A job that had been suspended whole had a goodput of 100%](operator/a-suspended-job-lost-nothing.md)
+- [A test took an unconfirmed read for a wrong one](operator/a-test-took-an-unconfirmed-read-for-a-wrong-one.md)
 - [A ticket dated a second fault from before the repair](operator/a-ticket-misdated-a-second-fault.md)
 - [A warm-up acted on the metrics of untrained weights](operator/a-warm-up-tripped-a-guard.md)
 - [No alarm came when added spares ran out](operator/added-spares-raised-no-alarm.md)
@@ -405,6 +455,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [An ambiguous verdict drained a sound suspect, though the other proved broken](recovery/a-bystander-was-drained-untested.md)
 - [A sound host stayed drained after a hang that was the job's](recovery/a-cleared-host-stayed-drained.md)
 - [A coordinator that heard nobody restarted a healthy job](recovery/a-coordinator-that-heard-nobody.md)
+- [A coordinator that was behind placed a dead spare](recovery/a-coordinator-that-was-behind-placed-a-dead-spare.md)
 - [A copied default went on restarting a script](recovery/a-copied-limit-of-restarts.md)
 - [A replica that was still cut off was admitted, and the job rolled back](recovery/a-cut-off-replica-was-admitted.md)
 - [A new coordinator could close a lasting cut as resumed](recovery/a-cut-that-closed-as-resumed.md)
@@ -414,6 +465,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A coordinator that heard no host placed a spare that the job could not reach](recovery/a-deaf-coordinator-placed-a-stranded-spare.md)
 - [A holder in doubt held the job for good at the next fault](recovery/a-doubt-held-the-job.md)
 - [A host with a fatal line that may be new trained on untested](recovery/a-doubted-holder-trained-on-untested.md)
+- [A drain of every replica rolled the job back, with no save](recovery/a-drain-rolled-the-job-back.md)
 - [A reset connection ended a job with no incident](recovery/a-failed-job-with-no-incident.md)
 - [A spare that had failed its test got a place, and the failure was forgotten](recovery/a-failed-spare-got-a-place.md)
 - [A GPU that died after a release was forgotten](recovery/a-fault-after-a-release-was-forgotten.md)
@@ -423,6 +475,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [Nobody looked in the folder of a job whose first step was missed](recovery/a-folder-that-the-ledger-never-learned.md)
 - [A frequent pause read as training](recovery/a-frequent-pause-read-as-training.md)
 - [A host with an empty disk started a generation again](recovery/a-generation-that-started-twice.md)
+- [A host that a shrink left half used was not swapped](recovery/a-half-used-host-was-not-swapped.md)
 - [A replica that had healed with no quorum did not count as a holder](recovery/a-healed-replica-was-not-counted.md)
 - [A held verdict on a link hid its host's fatal record](recovery/a-held-verdict-hid-a-fatal-record.md)
 - [A cut-off host returned to the pool on its rack's word](recovery/a-host-returned-on-its-racks-word.md)
@@ -436,6 +489,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A link that lost half of its packets was never named](recovery/a-link-that-lost-half-its-packets.md)
 - [An old gauge quarantined a released host again](recovery/a-lost-disk-forgot-a-released-gauge.md)
 - [A host that always mismatches held the job](recovery/a-mismatch-with-no-spare.md)
+- [A planned move restarted a replica on its dead or hung host](recovery/a-move-restarted-a-replica-on-a-dead-host.md)
 - [A new job placed both ends of a dead path](recovery/a-new-job-placed-both-ends-of-a-dead-path.md)
 - [An echo of another host's dead GPU quarantined a sound host](recovery/a-noted-echo-quarantined.md)
 - [Unrelated failures were put down to the job while a replica was parked](recovery/a-parked-replica-and-a-false-repeat.md)
@@ -447,6 +501,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [After an early release, no slow host in that place was named again](recovery/a-place-muted-by-an-early-release.md)
 - [An early plan started ranks on a host whose check had not passed](recovery/a-plan-skipped-a-health-check.md)
 - [One posted NVLink error convicted twice](recovery/a-posted-link-error-convicted-twice.md)
+- [A replica that a posted record had replaced trained on](recovery/a-posted-record-replaced-a-live-replica.md)
 - [A suspect that was removed and added again was never tested](recovery/a-readded-suspect-was-never-tested.md)
 - [A ready spare was passed over](recovery/a-ready-spare-was-passed-over.md)
 - [A reboot made a host forget that it had failed its test](recovery/a-reboot-forgot-a-failed-test.md)
@@ -457,17 +512,22 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A replica was restarted in place on a host whose launcher was ending](recovery/a-replica-restarted-on-a-leaving-host.md)
 - [An echo that was posted again named its sound host](recovery/a-reposted-echo-convicted.md)
 - [A fatal line that was read twice restarted a sound replica](recovery/a-reread-line-cost-a-swap.md)
+- [A resize moved the place of a replica that it did not restart](recovery/a-resize-moved-a-live-replica.md)
 - [A restart loaded what replaced ranks saved after its plan](recovery/a-restart-loaded-a-zombies-checkpoint.md)
 - [A full restart parks a replica whose agent is down (open)](recovery/a-restart-parks-a-replica-with-no-agent.md)
 - [A full restart that was planned with no host heard passed over saved checkpoints](recovery/a-restart-that-heard-no-host.md)
 - [The job rolled back 27 ms after a plan that had mended nothing](recovery/a-rollback-after-a-plan-for-an-idle-replica.md)
+- [A rolling eviction restarted the whole job](recovery/a-rolling-eviction-restarted-the-job.md)
 - [A save that was called off left the job stuck](recovery/a-save-that-was-called-off.md)
 - [A second eviction left the first undone](recovery/a-second-eviction-undid-the-first.md)
 - [A second fault that a monitor posted was taken for the first](recovery/a-second-posted-fault-was-taken-for-the-first.md)
+- [A shadow that hung in its update held the job up](recovery/a-shadow-hung-in-its-update.md)
 - [A widely sharded job froze the coordinators](recovery/a-sharded-job-froze-the-coordinators.md)
 - [An outage that hosts shared counted as each one's own](recovery/a-shared-outage-counted-against-each-host.md)
 - [That an outage was shared was forgotten before its plan](recovery/a-shared-outage-was-forgotten.md)
 - [Sitting out a short freeze can drop more training than waiting](recovery/a-short-freeze-in-a-small-job.md)
+- [A shrink never came if a step took over 3 s](recovery/a-shrink-never-came.md)
+- [A shrink waited for ever for a parked replica](recovery/a-shrink-waited-for-a-parked-replica.md)
 - [An outage of the whole site drained the first host to boot](recovery/a-site-wide-outage-drained-the-first-to-boot.md)
 - [A slow health check restarted the whole job](recovery/a-slow-health-check-restarted-the-job.md)
 - [A host was drained for slow work, and then released as sound](recovery/a-slow-host-drained-and-then-released.md)
@@ -489,6 +549,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A stop ended a job whose ranks were only unheard](recovery/a-stop-took-unheard-ranks-for-stuck.md)
 - [`stop` under a pause threw away the survivors' steps](recovery/a-stop-under-a-pause-saved-nothing.md)
 - [The main job took a swapped host's return for a failure](recovery/a-swapped-host-served-as-a-spare.md)
+- [A replica sat out while it waited for a twin that had not come](recovery/a-waiting-replica-was-left-behind.md)
 - [A pause that withdrew a save was told to only three agents](recovery/a-withdrawn-save-reached-three-agents.md)
 - [A coordinator that woke turned a waiting eviction into a rollback](recovery/a-woken-coordinator-ended-an-evictions-wait.md)
 - [A coordinator that woke placed a spare that had gone meanwhile](recovery/a-woken-coordinator-placed-a-lost-spare.md)
@@ -501,6 +562,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A rank that died of an NVLink echo was restarted only after a minute](recovery/an-echos-victim-waited-a-minute.md)
 - [An evicted host could not be removed](recovery/an-evicted-host-could-not-be-removed.md)
 - [A job restarted on the host that was being evicted](recovery/an-evicted-host-that-was-spared.md)
+- [A replica that waited for its turn was not asked to save](recovery/an-evicted-survivor-did-not-save.md)
 - [Evicting the failed host killed the replica that was saving the job](recovery/an-eviction-cut-a-save-short.md)
 - [`evict` was refused, with advice that did nothing](recovery/an-eviction-that-resume-did-not-allow.md)
 - [An eviction carried out a plan that was paused](recovery/an-eviction-under-a-pause.md)
@@ -530,6 +592,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [Nobody looked for the checkpoint of a replica that was asked to save](recovery/nobody-looked-for-a-rescuers-checkpoint.md)
 - [The same four sit-outs convicted a host twice](recovery/old-sit-outs-convicted-twice.md)
 - [A coordinator planned from its own hearing, against the majority's](recovery/one-deaf-ear.md)
+- [One host in doubt made a rolling eviction go all at once](recovery/one-doubt-ended-the-turns.md)
 - [One rank with more work got its host and every spare quarantined](recovery/one-heavy-rank-used-up-the-spares.md)
 - [One dead link turned a waiting eviction into a rollback](recovery/one-link-ended-a-waiting-eviction.md)
 - [One dead link refused a diagnosis](recovery/one-link-refused-a-diagnosis.md)
@@ -551,6 +614,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [`status` went back to `unheard` for a moment](recovery/status-went-back-to-unheard.md)
 - [Survivors that were too few to train on lost their steps](recovery/survivors-could-not-save.md)
 - [Survivors held steps, and the job went back past them](recovery/survivors-that-were-not-asked-or-could-not-answer.md)
+- [The job waited for a rank that was suspended between loops](recovery/suspended-between-loops.md)
 - [The audit expected to hear of a rank that a plan had ended](recovery/the-audit-heard-a-replaced-rank.md)
 - [An unchanged script inherited the last job's checkpoint, and was held for unrelated faults](recovery/the-next-job-inherited-a-checkpoint.md)
 - [A restart for too few replicas rolled back past one that sat out](recovery/too-few-replicas-and-no-rescue.md)
@@ -558,6 +622,11 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [Two held verdicts on one host filled the ledger, and nobody was tested](recovery/two-held-verdicts-took-turns.md)
 - [Two more stops that did not end](recovery/two-more-stops-that-did-not-end.md)
 - [Hosts that failed their health check got places](recovery/unhealthy-hosts-with-places.md)
+
+## Simulator
+
+- [`sim merge` said "ok" with a machine's history missing](simulator/a-merge-passed-with-a-history-missing.md)
+- [The checker said "ok" to a job that lay dead](simulator/the-checker-passed-a-dead-job.md)
 
 ## Store
 
@@ -600,44 +669,71 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 
 ## Training
 
+- [A tracked schedule hid its trainer from the seal](training/a-back-reference-hid-a-trainer.md)
+- [A bad batch visited every replica](training/a-bad-batch-visited-every-replica.md)
+- [A barrier waited for nobody](training/a-barrier-waited-for-nobody.md)
+- [`strategy.broadcast` gave the first replica's value](training/a-broadcast-was-not-rank-0s.md)
 - [A buffer in no `state_dict` was lost if it changed after `reduce()`](training/a-buffer-changed-after-reduce.md)
 - [A buffer in no `state_dict` that was changed through `.data` drifted between twins](training/a-buffer-changed-through-data.md)
 - [A buffer that is None between steps turned a kill into the job's end](training/a-buffer-that-is-none-between-steps.md)
+- [An `ExportableState` that keeps its state under `args` was not restored](training/a-callbacks-args-were-not-restored.md)
+- [A callback's state in Lightning's checkpoint was lost at any fault](training/a-callbacks-checkpoint-hooks-were-ignored.md)
 - [An error that the script had caught broke a resume](training/a-caught-error-broke-a-resume.md)
 - [An `itertools.chain` kept a part of an item in hand](training/a-chain-kept-a-part-in-hand.md)
 - [A changed stride looks like a skipped item](training/a-changed-stride-looks-like-a-skip.md)
 - [A flat sum that the script had cleared came back after a resume](training/a-cleared-flat-sum-came-back.md)
+- [An average that was made by `p.clone()` hid from the seal](training/a-clone-hid-from-the-seal.md)
+- [An optimizer's closure computed only once](training/a-closure-computed-once.md)
+- [A compiled step crashed in firstfault's hooks](training/a-compiled-step-traced-our-hooks.md)
 - [A curriculum's setting started a pass again](training/a-curriculum-started-a-pass-again.md)
 - [`torch.set_default_device` broke every job](training/a-default-device-broke-the-exchange.md)
 - [A division of 64-bit gradients was taken for clipping](training/a-division-in-64-bits-was-taken-for-clipping.md)
+- [A failing lead's last save passed for its twin's checkpoint, and the best model was lost](training/a-failed-leads-save-passed-for-its-twins.md)
+- [A fault changed the masks of a seeded collator](training/a-fault-changed-a-collators-masks.md)
+- [A fault needed a third copy of the gradients](training/a-fault-needed-a-third-gradient.md)
 - [An early stop by an attribute, a NumPy flag or an `Enum` was trained past](training/a-flag-of-another-kind-trains-on.md)
 - [A scheduler that was frozen, or counted in a tensor, was not restored](training/a-frozen-scheduler-was-not-found.md)
+- [A gradient that was set by hand replaced earlier batches](training/a-frozen-weights-gradient-was-not-watched.md)
 - [A generator that keeps a batch in hand loses it in a fault](training/a-generator-with-a-batch-in-hand.md)
 - [An order that was shuffled in place was lost in two more ways](training/a-global-list-was-shuffled-in-place.md)
 - [Passes that write gradients by address trained nothing](training/a-graphs-gradients-were-cut-loose.md)
 - [A slow name server held every twin as NCCL's group formed](training/a-group-waited-for-name-servers.md)
 - [A test of `job.step` skipped a phase's last lines](training/a-guard-skipped-a-phases-last-lines.md)
+- [A hang in Megatron's evaluation was named after 651 s](training/a-hang-in-megatrons-evaluation-was-not-named.md)
 - [A process that joined at a loop's end read its warm-up's metrics](training/a-joiner-read-its-warm-ups-metrics.md)
 - [A kept `job.step` hides a raised total](training/a-kept-step-hides-a-raised-total.md)
 - [A rehearsal that ended late could destroy a newer real file](training/a-late-rehearsal-put-back-an-old-file.md)
+- [A later loop's hard batch was replaced by its twin's](training/a-later-loop-lost-a-gradient.md)
 - [A later pass had another order in a new process](training/a-later-pass-had-another-order.md)
 - [A later stage's stream took the wrong seeds](training/a-later-stream-took-other-seeds.md)
 - [A lead that was lost with the coordinator left no export](training/a-lead-lost-with-the-coordinator.md)
 - [A lent item lost its class](training/a-lent-item-lost-its-class.md)
 - [A limit hid that a total was counted from `job.step`](training/a-limit-hid-a-counted-total.md)
 - [A loader's load drew a later shuffle](training/a-load-drew-a-later-shuffle.md)
+- [`on_load_checkpoint` got three keys, so no new process could start](training/a-load-hook-got-three-keys.md)
 - [Loading a loader moved a generator that was tracked beside it](training/a-load-moved-a-tracked-generator.md)
 - [A load that nothing read moved the next epoch](training/a-load-moved-the-next-epoch.md)
 - [A sampler in `own=` started again after a kill](training/a-load-that-shows-only-later.md)
 - [A `StatefulDataLoader` skipped or repeated samples after a pause](training/a-loader-moved-in-a-pause.md)
 - [A loader's complaint dropped a rank's output](training/a-loaders-complaint-dropped-a-ranks-output.md)
+- [A subclass of DataLoader was bypassed in training](training/a-loaders-own-iter-was-bypassed.md)
+- [`self.log(sync_dist=True)` after the optimizer's step was never synced](training/a-log-after-the-step-was-not-synced.md)
+- [With a logger that has no run id, a replacement forgot the best checkpoint](training/a-logger-with-no-id-split-the-best.md)
+- [A lone replica divided shared gradients twice](training/a-lone-replica-divided-twice.md)
 - [A lone replica got no second try after an epoch's end](training/a-lone-replica-got-no-second-try.md)
 - [A look at a stream's loader moved its saved place](training/a-look-at-a-loader-moved-its-state.md)
+- [A loop's variable hid an object from the seal](training/a-loops-variable-hid-an-object.md)
 - [A replica that had lost a patrol had its errors applied until its swap](training/a-loser-went-untested.md)
+- [A full restart lost a patience count in silence](training/a-lost-patience-count-was-silent.md)
 - [A step that makes up had a new batch's number](training/a-make-up-read-another-batch.md)
+- [A Megatron rerun built its data index in every replica at once](training/a-megatron-rerun-built-its-index-everywhere.md)
+- [A Megatron-Core rerun with another microbatch size lost its place](training/a-megatron-rerun-lost-its-place.md)
+- [After a `break`, a Megatron-Core save held weights of two steps](training/a-megatron-save-held-two-steps.md)
+- [`R2Score` with several outputs crashed the job](training/a-metric-that-grew-crashed-the-job.md)
 - [A process that missed a `break` does not run the lines after the loop](training/a-missed-break-ends-a-process.md)
 - [An early stop by a list or a `NamedTuple` was trained past](training/a-missed-break-on-a-list.md)
 - [Deleting an export's folder killed the deputy](training/a-moved-export-killed-the-deputy.md)
+- [Killing rank 0 crashed each new lead in turn](training/a-new-lead-ran-half-a-callback.md)
 - [A later phase's scheduler got the last phase's count](training/a-new-scheduler-got-an-old-count.md)
 - [torchdata's `nodes.Loader` started again after a restart](training/a-nodes-loader-started-again.md)
 - [Deleting an earlier run's steps lost own state and shared metrics](training/a-parent-lacked-what-came-late.md)
@@ -645,13 +741,17 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A phase that was passed without its loop opened twice](training/a-passed-phase-opened-twice.md)
 - [A rank that was paused before its load failed the whole job](training/a-pause-in-a-restart-failed-the-job.md)
 - [A phase that opens with `prune.remove` cannot be resumed](training/a-phase-that-opens-with-prune-remove.md)
+- [`loss.backward()` under `Trainer` gave a gradient divided by the accumulation](training/a-plain-backward-was-scaled-down.md)
 - [A ramp of batch sizes skipped samples](training/a-ramp-of-batch-sizes-skipped-samples.md)
 - [A script's own rare draw convicted a sound host](training/a-rare-draw-convicted-a-host.md)
 - [A rehearsal did not put back a file that it edited in place](training/a-rehearsal-edited-a-real-file.md)
 - [A replaced replica's gradient counts in the step in flight](training/a-replaced-gradient-counts-in-flight.md)
 - [A replacement never cleared gradients that were views of a flat buffer](training/a-replacement-lost-its-flat-gradients.md)
+- [A replica's ranks all drew the same noise](training/a-replicas-ranks-drew-alike.md)
 - [A stream that read up to its place was named as hung](training/a-rereading-stream-was-named.md)
 - [A rerun counted its total again](training/a-rerun-counted-its-total-again.md)
+- [A resumed Lightning experiment overwrote or deleted another's checkpoint](training/a-rerun-overwrote-anothers-checkpoint.md)
+- [A resize skipped samples of a script with its own data](training/a-resize-skipped-samples.md)
 - [A checkpoint's table replaced one of another size](training/a-resized-table-was-made-to-fit.md)
 - [A restart was given no phase, and lost the last one's lines](training/a-restart-was-given-no-phase.md)
 - [A restart without the checkpoint's writer was not checked](training/a-restart-without-the-writer.md)
@@ -659,6 +759,8 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A resumed epoch went on in the order of epoch 0](training/a-resumed-epoch-had-the-first-order.md)
 - [A rewind across `set_epoch` read the old pass in the new order](training/a-rewind-across-set-epoch.md)
 - [A rewind undid what a phase had set on the model](training/a-rewind-undid-a-phases-setting.md)
+- [A ring rounded 16-bit gradients away](training/a-ring-rounded-gradients-away.md)
+- [A second pass over a round was empty](training/a-rounds-second-pass-was-empty.md)
 - [A running buffer in no `state_dict` got sound gradients called wrong](training/a-running-buffer-tainted-a-repeat.md)
 - [A running total was trusted too far](training/a-running-total-was-trusted-too-far.md)
 - [A sampler that was read by the step's number was not refused](training/a-sampler-read-by-the-steps-number.md)
@@ -669,25 +771,33 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A second loop of `job.begin` trained nothing](training/a-second-begin-trained-nothing.md)
 - [A second scheduler went unstepped](training/a-second-scheduler-went-unstepped.md)
 - [A seed or a tally hid that replicas read the same data](training/a-seed-hid-the-same-data.md)
+- [Validation that divided its data by rank reported one shard](training/a-shard-passed-for-the-validation.md)
 - [A script that chose its data by `step.batch` was refused for a stream that all read](training/a-shared-stream-beside-the-batch.md)
 - [A shuffle buffer was drawn anew](training/a-shuffle-buffer-was-drawn-anew.md)
 - [A slow average of the weights was not refused](training/a-slow-average-was-not-refused.md)
+- [A slow Megatron save killed the replicas that waited for it](training/a-slow-megatron-save-killed-the-waiters.md)
+- [A slow self-test of NCCL named sound hosts](training/a-slow-self-test-named-sound-hosts.md)
 - [A source that carried a place from pass to pass began again](training/a-source-carried-a-place-across-passes.md)
 - [A spike came back through own state](training/a-spike-came-back-through-own-state.md)
 - [A replacement that asked a stale twin used a batch twice](training/a-stale-twin-and-an-iterator.md)
+- [A standby trained another replica's samples again](training/a-standby-repeated-samples.md)
 - [A step after an automatic loop applied the last gradient again](training/a-step-after-a-loop-applied-a-gradient-twice.md)
 - [A tensor that lay still was taken for an average's past](training/a-still-tensor-was-taken-for-an-averages-past.md)
 - [A stop never ended a script that loops until a step](training/a-stop-never-ended-a-while.md)
 - [A stop was lost in a repeat](training/a-stop-was-lost-in-a-repeat.md)
 - [A stop was lost in a restart](training/a-stop-was-lost-in-a-restart.md)
 - [A stream copied a whole shard for each batch](training/a-stream-copied-a-whole-shard.md)
+- [`eval_loss` on an IterableDataset was too high](training/a-stream-inflated-the-eval-loss.md)
 - [A stream overrode the script's seeds](training/a-stream-overrode-the-scripts-seeds.md)
 - [A stream's epoch was not recorded](training/a-streams-epoch-was-not-recorded.md)
+- [A sum that was carried in `buffers` shrank](training/a-sum-carried-in-buffers-shrank.md)
 - [A survivor died of an item that it read ahead](training/a-survivor-died-reading-ahead.md)
+- [A momentum teacher moved again in each extra pass](training/a-teacher-moved-in-extra-passes.md)
 - [A test counted the job's scores as a replacement's own](training/a-test-counted-the-jobs-scores.md)
 - [A total that was added up from `job.step` grew](training/a-total-added-up-from-the-step-grew.md)
 - [A rerun repeated epochs whose totals came from `job.step`](training/a-total-counted-through-a-tuple.md)
 - [A tracked generator drew an item twice](training/a-tracked-generator-drew-an-item-twice.md)
+- [After a `fast_dev_run`, the real run skipped its first epoch](training/a-trial-run-ate-an-epoch.md)
 - [A validation set's sampler was refused](training/a-validation-sampler-was-refused.md)
 - [A wait in an old view made a sound replica sit out](training/a-wait-in-an-old-view-dropped-a-replica.md)
 - [A replacement kept what its warm-up had put in own state](training/a-warm-up-left-own-state.md)
@@ -708,14 +818,18 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A writer's error got a sound script refused after a restart](training/a-wrong-record-ended-the-job.md)
 - [A sum that was known to be wrong was applied](training/a-wrong-sum-was-applied.md)
 - [Totals that were added up fell short](training/added-totals-fell-short.md)
+- [`on_after_backward` saw one replica's gradient](training/after-backward-saw-one-gradient.md)
 - [A variable that was set in every step was refused after a restart](training/alternating-heads-refused.md)
 - [A batch whose keys are attributes crashed its stream](training/an-attribute-dict-could-not-be-copied.md)
+- [An edit reached a share's earlier batches](training/an-edit-reached-earlier-batches.md)
+- [An empty share crashed a `GradScaler`](training/an-empty-share-crashed-a-scaler.md)
 - [A pass that had ended was read again under the next epoch's weights](training/an-ended-pass-was-read-again.md)
 - [An epoch's end forgot that replicas had matched](training/an-epoch-forgot-that-replicas-matched.md)
 - [An epoch's mean loss ended the job](training/an-epochs-mean-ended-the-job.md)
 - [An error after a loop restarted the job for ever](training/an-error-after-the-loop-restarted-for-ever.md)
 - [An evaluation on the training loader reset its stream](training/an-evaluation-reset-a-stream.md)
 - [An exit on purpose before the loop was refused](training/an-exit-before-the-loop-was-refused.md)
+- [A new experiment continued the old one, whatever checkpoint it named](training/an-explicit-resume-was-ignored.md)
 - [A job could not load its checkpoint after it had changed a group](training/an-extended-group-did-not-fit.md)
 - [An optimizer that nothing stepped was not refused](training/an-idle-optimizer-was-not-refused.md)
 - [An optimizer with nothing to step on had a replica left out](training/an-idle-step-left-a-replica-out.md)
@@ -725,6 +839,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [An untracked counter starts again in a new process](training/an-untracked-counter-starts-again.md)
 - [An untracked head with its own optimizer was not refused](training/an-untracked-head-was-not-refused.md)
 - [A replica that came back had zeros where its twins had no gradient](training/an-unused-gradient-came-back-as-zeros.md)
+- [Augmentation hid divided data from a standby's check](training/augmentation-hid-divided-data.md)
 - [Rounding under autocast convicted a sound host](training/autocast-had-the-exact-floor.md)
 - [A batch that was fetched ahead was used twice](training/batch-fetched-ahead-used-twice.md)
 - [Clipping before `reduce()` was not refused in bfloat16](training/bfloat16-clipping-not-refused.md)
@@ -732,7 +847,9 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [`break` saved nothing if the iterator had a name](training/break-from-a-named-iterator.md)
 - [A `break` in the script's own generator did not end its loop](training/break-in-the-scripts-own-generator.md)
 - [A twin's buffers were copied by their place in a list](training/buffers-copied-by-position.md)
+- [An average in buffers missed updates while rank 0 was away](training/buffers-missed-updates-while-rank-0-was-away.md)
 - [Accumulated gradients were lost by a `zero_grad()` before the loop](training/carried-gradient-lost.md)
+- [Clearing gradients at a round's top was undone](training/clearing-at-a-rounds-top-was-undone.md)
 - [Clipping that bit few elements was missed](training/clipping-of-few-elements-was-missed.md)
 - [Clipping is missed if the script sets its gradients itself](training/clipping-of-set-gradients-is-missed.md)
 - [Copying an export between loops failed the job after a swap](training/copy-of-an-export-fails-the-job.md)
@@ -748,6 +865,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [Dropped optimizers were kept](training/dropped-optimizers-were-kept.md)
 - [A loop that the job had left by `return` ran out in another process](training/early-stop-falls-through.md)
 - [Early stopping between epochs lost patience in a new process](training/early-stopping-between-epochs-refused.md)
+- [Early sums over NCCL deadlocked twins](training/early-sums-deadlocked-a-device.md)
 - [One added line let a rerun overwrite the export before the first step](training/edited-script-overwrites-first-export.md)
 - [A new process overwrote earlier epochs' exports with untrained weights](training/ended-loops-export-again.md)
 - [A scheduler by epochs in an automatic loop was not refused](training/epoch-scheduler-not-refused.md)
@@ -777,6 +895,8 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A hang in a checkpoint was named only after 10 minutes](training/hang-in-a-checkpoint-named-late.md)
 - [A load replaced the optimizer's groups that the script held](training/held-group-goes-stale.md)
 - [Three holes in the steps that make up](training/holes-in-the-steps-that-make-up.md)
+- [A hook's random draws differed between replicas, and a sound host was named](training/hooks-drew-other-numbers.md)
+- [`ignore_data_skip=True` was ignored](training/ignore-data-skip-was-ignored.md)
 - [An early stop that returns a score with a first value trained on after a restart](training/initialised-score-trains-on.md)
 - [Items that were read ahead shared one buffer](training/items-read-ahead-shared-a-buffer.md)
 - [An iterator with a place of its own skipped a batch at a sit-out](training/iterator-skips-a-batch.md)
@@ -793,11 +913,16 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A load in place overwrote the script's constants](training/load-overwrites-constants.md)
 - [A rerun with a higher total started its own state again](training/longer-rerun-resets-own-state.md)
 - [With master weights, a withheld NaN lost the update](training/master-weights-lost-an-update.md)
+- [megatron-core 0.21 was admitted, and crashed](training/megatron-0.21-was-admitted.md)
+- [Megatron's check of weight hashes killed every new process](training/megatrons-check-of-hashes-killed-new-processes.md)
+- [Megatron's default batch shrank by the number of replicas](training/megatrons-default-batch-shrank.md)
+- [Megatron's `--finetune` and `--ckpt-step` were refused](training/megatrons-finetune-was-refused.md)
 - [Phases with names were skipped twice](training/named-phases-were-skipped-twice.md)
 - [Two untracked schedulers of one class started again](training/namesake-schedulers-start-again.md)
 - [NaN buffers were saved, and sound checkpoints pruned](training/nan-buffers-were-saved.md)
 - [An optimizer's lists of tensors were rounded by a load](training/nested-optimizer-state-rounded.md)
 - [`on_load` was not called at step 0](training/no-on-load-at-step-0.md)
+- [DDP's `no_sync` lost its average](training/no-sync-lost-its-average.md)
 - [A loop that was left while a replica healed saved nothing](training/nothing-saved-on-sigterm-in-a-swap.md)
 - [`on_load` is called in only one stage](training/on-load-was-called-in-one-stage.md)
 - [One call of `steps` that served several phases failed after a swap](training/one-call-of-steps-in-many-phases.md)
@@ -842,13 +967,16 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [An early stop that returned its score was not retraced](training/returned-score-falls-through.md)
 - [A replica that was back from a pause failed for a setting that one step would renew](training/returning-replica-failed-for-a-stale-setting.md)
 - [A replica that rejoined at an epoch's end read on in the old epoch](training/rewind-undoes-the-next-epochs-start.md)
+- [Rounding failed a sound job at a full restart](training/rounding-failed-a-full-restart.md)
 - [A running buffer in no `state_dict` was lost in a full restart](training/running-buffers-lost-in-a-restart.md)
 - [Scaling some rows of a gradient was refused as clipping](training/scaled-rows-taken-for-clipping.md)
 - [A new schedule for each phase was refused](training/schedule-for-each-phase-refused.md)
 - [A replacement set its twin's hand-written schedule back](training/schedule-reset-by-replacement.md)
 - [A twin that took the lead overwrote a confirmed export](training/second-lead-overwrites-export.md)
 - [A second call of `track` dropped the first's objects](training/second-track-drops-the-first.md)
+- [`Seq2SeqTrainer` counted a sample twice](training/seq2seq-counted-a-sample-twice.md)
 - [Under sequence parallelism, skipping a bad batch gave a wrong gradient](training/sequence-parallel-skipped-batch.md)
+- [A data set's `set_epoch` was called before every batch](training/set-epoch-came-before-every-batch.md)
 - [A plain variable that is set at one step is lost in a restart](training/setting-at-one-step-lost.md)
 - [A phase began with the setting of the phase before](training/setting-of-the-phase-before.md)
 - [A metric shared after a checkpoint's step was lost by a restart](training/shared-metric-lost-at-checkpoint.md)
@@ -859,13 +987,19 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [Gradients that were too small got the sound twin swapped](training/small-gradients-convicted-the-twin.md)
 - [A sound spare was named after the last loop](training/spare-blamed-after-last-loop.md)
 - [A deputy's old draft overwrote newer exports](training/stale-draft-overwrites-export.md)
+- [State that only a hook held hid from the seal](training/state-in-a-hook-hid-from-the-seal.md)
 - [Survivors stand still while a joiner copies](training/survivors-wait-for-a-joiners-copy.md)
 - [Tasks that were taken by turns were refused](training/tasks-by-turns-were-refused.md)
+- [LightningCLI crashed the lead at each full restart and rerun](training/the-cli-crashed-after-a-restart.md)
 - [An automatic block left its gradients](training/the-last-gradients-stayed.md)
 - [Four holes in fresh fixes to loaders and early stops](training/the-last-retest-of-loaders-and-flags.md)
 - [The next phase's opening lines were undone](training/the-next-phases-opening-was-undone.md)
 - [The same data is not refused beside a generator in `own=`](training/the-same-data-beside-a-generator.md)
+- [Three ways to call a collective were not refused, and reached nobody](training/three-collectives-reached-nobody.md)
 - [A streamed data set started again under `examples/titan.py`](training/titans-stream-started-again.md)
+- [On GPUs, `Trainer` crashed before a language model's first step](training/tokens-were-gathered-from-the-cpu.md)
+- [Some torchmetrics were wrong in training](training/torchmetrics-were-wrong-in-training.md)
+- [torchtitan's expert bias followed one replica's tokens](training/torchtitans-expert-bias-followed-one-replica.md)
 - [A total worked out from `job.step` grew at each restart](training/total-from-job-step.md)
 - [A tracked early stop within a long section was refused after a restart](training/tracked-stop-in-a-section-refused.md)
 - [A paused replica took its twin's value of a setting](training/twins-shard-after-a-pause.md)
@@ -883,6 +1017,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A `return` whose value the caller ignored was refused after a restart](training/unused-return-refused.md)
 - [Want of host memory in a load would have failed the whole job](training/want-of-memory-taken-for-a-misfit.md)
 - [A warm-up's metric was averaged into `step.shared`](training/warm-up-metric-shared.md)
+- [Loader workers never saw what a hook did to the data set](training/workers-missed-an-epochs-change.md)
 - [Workers that ran out of order lost samples](training/workers-out-of-order-lost-samples.md)
 - [A load left a loader's workers watched under the wrong iterator](training/workers-watched-under-another-id.md)
 - [After a `break` out of `job.phases`, a new process trained in the wrong loop](training/wrong-loop-after-break.md)
@@ -893,11 +1028,14 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 
 - [A blind host that was only slow was named](verdicts/a-blind-host-in-long-steps.md)
 - [A blind stage was convicted for its neighbour's dead GPU](verdicts/a-blind-stage-beside-a-dead-gpu.md)
+- [With over 32 hosts unheard, faults were named late or never](verdicts/a-count-of-unheard-hosts-decided.md)
 - [A rack's lost uplink was blamed on the hosts outside it](verdicts/a-cut-judged-as-a-whole.md)
 - [A host that was cut off returned to the pool at once](verdicts/a-cut-off-host-that-came-back-at-once.md)
 - [A dead port was taken for a hang](verdicts/a-dead-port-is-taken-for-a-hang.md)
 - [A replacement's dead port was not named](verdicts/a-dead-port-under-a-replacement.md)
 - [A coordinator that heard no agent overturned a slow host's verdict, in a loop](verdicts/a-deaf-coordinator-and-a-slow-host.md)
+- [In an even split, a coordinator that heard one side blamed the other](verdicts/a-deaf-coordinator-blamed-a-side.md)
+- [One coordinator that heard no trainer called the job stuck, and restarted it](verdicts/a-deaf-coordinator-called-the-job-stuck.md)
 - [A rack's flapping uplink had a host outside it named as flaky](verdicts/a-flapping-rack-and-a-bystander.md)
 - [A frozen donor was never named while a joiner waited](verdicts/a-frozen-donor-beside-a-joiner.md)
 - [A frozen host that broke the job was not named if no coordinator was up](verdicts/a-frozen-host-that-nobody-probed.md)
@@ -912,6 +1050,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [One host with no agent idled the whole job](verdicts/a-host-that-starts-no-rank.md)
 - [The last host to be woken was named as hung](verdicts/a-job-that-woke-host-by-host.md)
 - [A joiner was dropped as its frozen donor woke](verdicts/a-joiner-dropped-as-its-donor-woke.md)
+- [A dead host got no plan if its kernel came back with no agent](verdicts/a-kernel-came-back-with-no-agent.md)
 - [A host that fell silent later hid a rank that was stuck in an operation](verdicts/a-later-silence-hid-a-stuck-rank.md)
 - [A dead host that had lost its place was never named if coordinators restarted](verdicts/a-leaver-and-new-coordinators.md)
 - [A sound host was convicted of a link's error because its clock was wrong](verdicts/a-link-error-and-a-wrong-clock.md)
@@ -929,12 +1068,16 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A path that drops only the job's traffic names its receiver](verdicts/a-path-that-drops-only-some-flows.md)
 - [A pause just after a cut was timed from the cut](verdicts/a-pause-just-after-a-cut.md)
 - [After a spell of heavy work, no host in that place was named as slow](verdicts/a-place-that-heavy-work-made-immune.md)
+- [Past the stall limit, a plan was said to wait for it](verdicts/a-plan-was-said-to-wait-for-the-limit.md)
 - [A port that died during a load was named only when the load ended](verdicts/a-port-that-died-during-a-load.md)
 - [A profiler's brief stop ended an allowance, and restarted a wait](verdicts/a-profilers-stop.md)
+- [A provisional root was quarantined and drained](verdicts/a-provisional-root-was-quarantined.md)
+- [A provisional verdict was paged when another record overtook it](verdicts/a-provisional-verdict-was-paged.md)
 - [A rank that was slow to exit was named without its error](verdicts/a-rank-that-was-slow-to-exit.md)
 - [A rank that waited for a file was named when its agent was restarted](verdicts/a-reader-whose-agent-was-restarted.md)
 - [A ready rank was named as hung while a cut-off twin owed it the word to begin](verdicts/a-ready-rank-that-was-owed-the-word.md)
 - [A held verdict hid a later fatal record](verdicts/a-record-behind-a-held-verdict.md)
+- [A hang that its Xid explained cleared the next hung host](verdicts/a-refined-hang-was-a-precedent.md)
 - [Releasing the host of a long-held job rolled it back, with a verdict that named nobody](verdicts/a-released-host-left-no-root.md)
 - [A restart failed on a taken port](verdicts/a-restart-failed-on-a-taken-port.md)
 - [A dead path was not named after another host had rebooted](verdicts/a-return-that-stayed-new.md)
@@ -946,6 +1089,8 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A dead port that carried one group's traffic was dismissed as unused](verdicts/a-second-port-was-dismissed.md)
 - [A second slow host in one place was not named, and freed the first](verdicts/a-second-slow-host-in-one-place.md)
 - [A dead path got a second verdict, which named nobody](verdicts/a-second-verdict-for-a-dead-path.md)
+- [The replica with the least work was named slow](verdicts/a-short-share-was-named-slow.md)
+- [A shrink made a slow host an ordinary spare](verdicts/a-shrink-forgave-a-slow-host.md)
 - [A SIGTERM to one rank gave its host a strike](verdicts/a-sigterm-struck-its-host.md)
 - [A slow host's verdict closed wrongly, or never](verdicts/a-slow-hosts-verdict-that-closed-wrongly.md)
 - [A joiner that was slow to load the state was named as hung](verdicts/a-slow-load-was-named-as-hung.md)
@@ -957,8 +1102,8 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A rank that waited for a server was named as hung](verdicts/a-stalled-download.md)
 - [A stalled reader got a host named](verdicts/a-stalled-reader-got-a-host-named.md)
 - [A node whose `run` command stalled was named as silent](verdicts/a-stalled-run-had-no-stand-in.md)
-- [A suspended rank was not named if no twin got further](verdicts/a-suspended-rank-with-no-twin.md)
 - [A sound job was restarted as its replicas formed](verdicts/a-start-up-was-held-to-the-time-out.md)
+- [A suspended rank was not named if no twin got further](verdicts/a-suspended-rank-with-no-twin.md)
 - [A taken port used up the restarts and blamed a host](verdicts/a-taken-port-blamed-a-host.md)
 - [A site's test hung as it cleaned up](verdicts/a-test-that-missed-a-reused-pid.md)
 - [Coordinators that heard no host restarted a job that had recovered](verdicts/a-time-out-that-nobody-heard.md)
@@ -974,10 +1119,12 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [Sound hosts were named for agents that had slept past the time-out](verdicts/an-agent-that-slept-past-the-time-out.md)
 - [A killed rank's host went unnamed if its agent woke after five seconds](verdicts/an-agent-that-spoke-before-it-looked.md)
 - [An early verdict on a host with a note never closed](verdicts/an-early-verdict-with-a-note.md)
+- [An error on every rank stopped the coordinator for minutes](verdicts/an-error-on-every-rank-stopped-the-coordinator.md)
 - [An exception with no control rolled back replicas that were sound](verdicts/an-error-with-no-root.md)
 - [An evaluation that a joiner skipped convicted two sound hosts](verdicts/an-evaluation-that-a-joiner-skipped.md)
 - [An exception names nobody if its only twin is blind](verdicts/an-exception-beside-a-blind-twin.md)
 - [An exception counted only once its process had ended](verdicts/an-exception-with-a-slow-exit.md)
+- [An old handshake cleared a dead switch](verdicts/an-old-handshake-cleared-a-switch.md)
 - [An earlier job's mismatch hid a faulty host](verdicts/an-old-jobs-mismatch-hid-a-host.md)
 - [An outage of the whole training network was attributed to hosts](verdicts/an-outage-of-the-whole-network.md)
 - [A long outage of the whole network was still blamed on hosts](verdicts/an-outage-that-outlasted-its-probes.md)
@@ -994,15 +1141,18 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [One adapter that dropped the job's traffic restarted sound replicas](verdicts/dead-paths-that-meet.md)
 - [When every host had a port down, all were named for one dead link](verdicts/every-host-has-a-port-down.md)
 - [Every replica stood still for one adapter that dropped the job's traffic](verdicts/every-replica-waited-for-one-adapter.md)
+- [After a quiet day and a restart of the coordinators, a hung host was never named](verdicts/expired-reports-blinded-a-coordinator.md)
 - [Only part of a rack that was cut off was named](verdicts/half-a-rack-was-named.md)
 - [A hang got no verdict until an allowance that no script had declared ran out](verdicts/hangs-within-an-allowance.md)
 - [Late and wrong answers about hosts that could not be seen](verdicts/hosts-out-of-sight.md)
 - [Two hosts' ECC errors rolled back the whole job](verdicts/like-errors-on-a-few-hosts.md)
 - [A dead GPU's NVLink peers were convicted with it](verdicts/links-to-a-dead-gpu.md)
+- [One error in a third of the job named every one of its hosts](verdicts/one-error-in-a-third-of-the-job-named-every-host.md)
 - [One fault got two verdicts, with nothing to link them](verdicts/one-fault-with-two-unlinked-verdicts.md)
 - [A hang first got a verdict that named nobody, by bad luck](verdicts/one-look-at-the-deadline.md)
 - [One unused port made its host flaky](verdicts/one-port-made-its-host-flaky.md)
 - [One open fatal record hid every later death by a GPU's error](verdicts/one-record-hid-every-death.md)
+- [An incident was over while one of its hosts was dead](verdicts/over-while-a-host-was-dead.md)
 - [A silent host was offered for a symptom from before its fault](verdicts/probes-dated-a-silence-too-early.md)
 - [A run on real processes passed with a late verdict](verdicts/real-runs-had-no-deadline.md)
 - [A one-host replacement that hangs as it starts is named late](verdicts/replacement-that-hangs-as-it-starts.md)
@@ -1021,4 +1171,5 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [The outside check took a late record for a lost one](verdicts/the-outside-check-read-a-moving-ledger.md)
 - [The sound one of two that disagree stays aside](verdicts/the-sound-one-of-two-that-disagree.md)
 - [Twins that all hang at one point are not named](verdicts/twins-that-hang-alike.md)
+- [Failures on different batches were blamed on the data](verdicts/two-batches-passed-for-one.md)
 - [Open verdicts, and whether any rule could do better](verdicts/what-agents-cannot-tell-apart.md)
