@@ -115,6 +115,8 @@ def test_one_from_between_two_phases_goes_on_with_the_next(job):
     first = job("first", None, "exports")
     assert alike(job("second", "'between'", "exports"), first)
     assert alike(job("third", "firstfault.torch.StartFrom('between', next_phase=3)"), first)
+    with_no_phase = "firstfault.torch.StartFrom('between', step=3)"
+    assert "give StartFrom next_phase=2 if they had" in job("fourth", with_no_phase).output
 
 
 def test_a_script_goes_on_from_any_of_its_exports_as_if_it_had_not_stopped(job):
@@ -125,6 +127,55 @@ def test_a_script_goes_on_from_any_of_its_exports_as_if_it_had_not_stopped(job):
     assert "next_phase=2 to do without those" in job("second", "'amid-1'").output
     assert "all 4 of this script's phases had ended" in job("third", "'last'").output
     assert "give StartFrom next_phase=1 if" in job("fourth", "'step-10'", "other").output
+
+
+SAMPLES = """
+size, total = map(int, sys.argv[1:3])
+sampler = job.sampler(99, batch_size=size)
+job.track(model, optimizer)
+for _ in job.phases(["main"]):
+    for step in job.steps(total):
+        with step:
+            model(torch.ones(2) * sum(sampler[step.batch]) / 999).sum().backward()
+    job.export(f"ended-{total}")
+note(stage=0, batches=job.batches, weights=[])
+"""
+
+
+def test_the_last_phase_may_go_on_to_a_higher_total_but_not_with_batches_of_another_size(job):
+    job = partial(job, flags=["--local-hosts=1"], text=SAMPLES)
+    assert job("first", None, "4", "3").ends == {0: [3]}
+    assert job("second", "'ended-3'", "4", "5").ends == {0: [5]}
+    anew = "firstfault.torch.StartFrom('ended-3', next_phase=1)"
+    for name, start in ("third", "'ended-3'"), ("fourth", anew):
+        assert "samples would be repeated and skipped" in job(name, start, "8", "6").output
+
+
+REPLACES = """
+job.track(model, optimizer)
+for step in job.steps(4):
+    with step:
+        if step.number == 2 and "replaces" in sys.argv and not os.path.exists("gone"):
+            os.rename("step-1", "gone"), os.rename("step-3", "step-1")
+            die_once()
+        model(torch.ones(2)).sum().backward()
+    if step.committed and "exports" in sys.argv:
+        job.export(f"step-{job.step}")
+"""
+
+
+def test_a_restart_does_not_load_an_export_that_has_taken_the_place_of_the_jobs(job):
+    job = partial(job, flags=["--local-hosts=1"], text=REPLACES)
+    assert job("first", None, "exports").status == 0
+    done = job("second", "'step-1'", "replaces")
+    assert done.status == 1 and "start_from is now of step 3" in done.output
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the step is recorded")
+def test_nor_does_it_if_the_step_is_the_same(job):
+    job = partial(job, flags=["--local-hosts=1"], text=REPLACES)
+    job("first", None, "exports")
+    assert job("second", "firstfault.torch.StartFrom('step-1', step=0)", "replaces").status == 1
 
 
 TUNES = """

@@ -326,6 +326,31 @@ SOUND = {
         "half = model.weight.detach().half()\non_load = lambda: half.copy_(model.weight.data)",
         "on_load()",
     ),
+    "what it renews in each layer": (
+        """
+        model.rest = torch.nn.Sequential(last := torch.nn.Identity())
+        def on_load():
+            for each in model.modules(): each.low = model.weight.detach().half()
+        on_load()
+        """,
+        "on_load()",
+    ),
+    "what it renews on a class": (
+        "class Cache: low = None\ndef on_load(): Cache.low = model.weight.detach().half()",
+        "on_load()",
+    ),
+    "what a library's class saves, called by its name": (
+        "class Own(torch.optim.SGD):\n"
+        "  def state_dict(self): return torch.optim.SGD.state_dict(self)\n"
+        "optimizer = Own(model.parameters(), 0.1, 0.9)",
+        "",
+    ),
+    "what __getstate__ gives": (
+        "class Sums:\n  def state_dict(self): return self.__getstate__()\n"
+        "  def load_state_dict(self, state): self.__setstate__(state)\n"
+        "shared = [sums := Sums()]; sums.w = torch.zeros(8)",
+        "sums.w = sums.w + w[0]",
+    ),
     "a normed weight": ("torch.nn.utils.spectral_norm(model)", ""),
     "a weight that is pruned later": (
         "from torch.nn.utils import prune",
@@ -344,6 +369,22 @@ SOUND = {
 def test_neither_is_what_a_new_process_can_do_without(kind):
     script = *SOUND[kind], "model.mask = torch.ones(3)"
     Process(*script, course=Process(*script).saved())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=RefusalError, reason="only named attributes count as renewed"
+)
+def test_nor_is_a_part_that_a_load_builds_anew():
+    script = """
+        class Table:
+            def __init__(self, n): self.n, self.rows = n, torch.ones(4) * n
+        class Schedule:
+            def state_dict(self): return {"n": self.table.n}
+            def load_state_dict(self, state): self.table = Table(state["n"])
+        shared = [schedule := Schedule()]
+        schedule.table = Table(0)
+    """
+    Process(script, "schedule.table = Table(n)")
 
 
 def test_plain_values_that_change_are_listed_once():

@@ -35,11 +35,31 @@ NUMBERS = {"best", "worse", "limit", "total", "losses", "state.scale", "took"}
         ("losses.append(loss); total += loss\nif evaluate() > 1: job.stop()", set()),
         ("for each in losses:\n  if each > limit: break", set()),
         ("took += time.time() - began\nif took > 60: job.stop()", set()),
+        ("if due:\n  with no_grad(): total = evaluate()\n  scheduler.step(total)", set()),
+        ("if due:\n  total = 0\n  for x in data: total += x\n  if total < 1: break", set()),
+        ("def test():\n  state.scale = evaluate()\n  scheduler.step(state.scale)", set()),
+        ("if due: total = evaluate()\nscheduler.step(total)", {"total"}),
+        ("if due: total = evaluate()\nelse: scheduler.step(total)", {"total"}),
+        ("limit = limit / 2\nclip_grad_norm_(weights, limit)", {"limit"}),
+        ("total = 0\nif due: total = best\nscheduler.step(total)", {"best"}),
+        ("losses[0] = loss\nscheduler.step(sum(losses))", {"losses"}),
     ],
 )
 def test_only_what_leads_to_an_update_or_the_loops_end_steers(lines, found):
     source = LOOP.format(lines.replace("\n", "\n    "))
     assert steering.names_in(source) & NUMBERS == found
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "worse = 0\nfor step in steps:\n  if worse: job.stop()",
+        "for _ in job.phases(items):\n  worse = 0\n  for step in job.steps(9):\n    if worse: break",
+        "for _ in job.phases(items):\n  worse = 0\n  for _ in job.steps(9): pass\n  rate.step(worse)",
+    ],
+)
+def test_one_that_is_set_before_the_jobs_loop_lasts_from_step_to_step(source):
+    assert "worse" in steering.names_in(source)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reads only the running files")

@@ -102,6 +102,7 @@ class Foreign:
         course = Course(step, batches or 0, loop=1, total=step, ending="total", format=1)
         if self.bookmark and start.batches is None:
             course.batches, course.skipped = self.bookmark.batches, [*self.bookmark.skipped]
+            course.samplers = self.bookmark.samplers
         return course
 
     def finish_phase(self) -> bool:

@@ -2,8 +2,9 @@
 
 A best score that is only printed holds the same numbers as one that stops the job. So this reads
 the script's source, for all that leads to a gradient, an update, a rate or the loop's end, through
-assignments, calls and the conditions around them. It ignores the lines' order, so a name that it
-finds may be harmless, and is only something to compare.
+assignments, calls and the conditions around them. A line that reads what the same step is sure to
+have set does not count. Otherwise it ignores the lines' order, so a name that it finds may be
+harmless, and is only something to compare.
 """
 
 import ast
@@ -18,6 +19,7 @@ _ACTS = "stop", "backward", "step", "clip_grad_norm_", "clip_grad_value_"
 _LOOPS = "steps", "phases", "begin"
 _CLOCKS = {"time", "monotonic", "perf_counter", "process_time", "now"}
 _TRAINING, _CLOCK = "<training>", "<clock>"
+_JUST_SET = "="  # after a name, where only that name's sources matter
 
 
 def names() -> set[str]:
@@ -44,7 +46,7 @@ def names_in(source: str, running: frozenset[str] = frozenset()) -> set[str]:
 def _upstream(name: str, sources: Mapping[str, set[str]]) -> set[str]:
     found, todo = set[str](), [name]
     while todo:
-        new = sources.get(todo.pop(), set()) - found
+        new = sources.get(todo.pop().removesuffix(_JUST_SET), set()) - found
         found |= new
         todo += new
     return found
@@ -57,13 +59,17 @@ class _Flow:
         self._function = ""
         self._locals: set[str] = set()  # of that one, unless it is running
         self._is_in_the_loop = False  # and in no inner one
+        self._is_repeated = False  # in a loop, or in a function that one may call
+        self._just_set: set[str] = set()  # on each way to this line, within one step
 
     def read(self, node: ast.AST, conditions: set[str]) -> None:
-        before = self._function, self._locals, self._is_in_the_loop
+        before = self._function, self._locals, self._is_in_the_loop, self._is_repeated
+        just_set = self._just_set
         match node:
             case ast.FunctionDef():
                 self._function, conditions = node.name, {f"{node.name}()"}
                 self._locals = set() if node.name in self._running else _locals_of(node)
+                self._is_repeated, self._just_set = node.name not in self._running, set()
                 given = (each.arg for each in node.args.args if each.arg != "self")
                 for place, name in enumerate(given):
                     self.sources[f"{node.name}/{name}"].add(f"{node.name}/{place}")
@@ -72,6 +78,9 @@ class _Flow:
             case ast.For() | ast.While():
                 head = node.iter if isinstance(node, ast.For) else node.test
                 self._is_in_the_loop = any(_called(each) in _LOOPS for each in ast.walk(head))
+                self._is_repeated = True
+                if any(_called(each) in _LOOPS for each in ast.walk(node)):
+                    self._just_set = just_set = set()
             case ast.Assign():
                 self._assign(node.targets, node.value, conditions)
             case ast.AugAssign() | ast.AnnAssign() | ast.NamedExpr() if node.value:
@@ -89,9 +98,26 @@ class _Flow:
                     *((k.arg, k.value) for k in node.keywords),
                 ):
                     self.sources[f"{_called(node)}/{at}"] |= self._names(value)
-        for each in ast.iter_child_nodes(node):
-            self.read(each, conditions)
-        self._function, self._locals, self._is_in_the_loop = before
+        self._read_parts(node, conditions)
+        self._function, self._locals, self._is_in_the_loop, self._is_repeated = before
+        if isinstance(node, ast.Assign) and self._is_repeated:
+            bound = (each for target in node.targets for each in getattr(target, "elts", [target]))
+            self._just_set = just_set | set(map(self._name, bound))
+        elif not isinstance(node, ast.With):
+            self._just_set = just_set
+
+    def _read_parts(self, node: ast.AST, conditions: set[str]) -> None:
+        """What one branch sets, the next cannot count on."""
+        just_set = self._just_set
+        for _, field in ast.iter_fields(node):
+            if found := [
+                each
+                for each in (field if isinstance(field, list) else [field])
+                if isinstance(each, ast.AST)
+            ]:
+                self._just_set = just_set
+            for each in found:
+                self.read(each, conditions)
 
     def _assign(self, targets: Iterable[ast.expr], value: ast.expr, conditions: set[str]) -> None:
         for target in targets:
@@ -112,7 +138,7 @@ class _Flow:
 
     def _names(self, node: ast.AST) -> set[str]:
         found = (_CLOCK if _called(n) in _CLOCKS else self._name(n) for n in ast.walk(node))
-        return set(filter(None, found))
+        return {name + _JUST_SET * (name in self._just_set) for name in found if name}
 
     def _name(self, node: ast.AST) -> str:
         if isinstance(node, ast.Attribute):

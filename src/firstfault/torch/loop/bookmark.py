@@ -33,6 +33,8 @@ class Bookmark(Struct, frozen=True):
     counted_from: int | None
     batches_then: int | None
     has_ended: bool  # the loop
+    asked: int  # its total, even if it ended sooner
+    samplers: tuple[tuple[int, ...], ...]
 
     @classmethod
     def of(cls, course: Course, lines: Lines) -> "Bookmark":
@@ -47,6 +49,8 @@ class Bookmark(Struct, frozen=True):
             course.counted_from,
             course.batches_then,
             has_ended,
+            course.total,
+            course.samplers,
         )
 
     def is_among(self, items: list[object]) -> bool:

@@ -22,7 +22,8 @@ _OF_A_MODULE = "get_extra_state", "set_extra_state", "_load_from_state_dict"
 _METHODS = "state_dict", "load_state_dict"
 _WAYS_TO_CODE = "__func__", "__wrapped__", "fget", "fset"
 # Code that has one of these may take every attribute, and name none.
-_ALL = frozenset(["__dict__", "vars", "getattr", "setattr", "asdict", "dumps"])
+_ALL = frozenset(["__dict__", "vars", "getattr", "setattr", "asdict", "dumps", "__getstate__"])
+_ALL_LAYERS = frozenset(["modules", "named_modules", "children", "named_children", "apply"])
 
 
 class Renewal:
@@ -65,6 +66,8 @@ class Renewal:
                 for name, value in parts.named_by(function).items():
                     if type(value) is FunctionType:
                         todo.append(value)
+                    elif isinstance(value, type) and parts.is_its_class(value):
+                        self.attributes[id(value)].update(_words(function.__code__))
                     elif kind_of(value) is not Kind.CODE:
                         reached[id(value)] = value, True
                         self.variables.update([name] * (not self._is_entered(value)))
@@ -88,10 +91,11 @@ class Renewal:
                     found = [(part, is_named) for _, part in parts_of(each)]
                 elif self._is_entered(each):
                     takes_all = is_named and not _ALL.isdisjoint(words)
-                    takes_all |= each is holder and "super" in words
+                    takes_all |= each is holder and not words.isdisjoint(_ways_up(type(each)))
                     takes_all &= id(each) not in self._modules or each is holder
                     for at, part in parts_of(each, with_private=True):
-                        if takes_all or at in words or not at:
+                        is_a_layer = id(part) in self._modules and not _ALL_LAYERS.isdisjoint(words)
+                        if takes_all or at in words or not at or is_a_layer:
                             if at and not self._is_entered(part):
                                 self.attributes[id(each)].add(at)
                             found.append((part, at in words))
@@ -112,6 +116,12 @@ def _methods(own: type, names: Collection[str]) -> list[Any]:
     members = (vars(kind)[name] for kind in own.__mro__ for name in names if name in vars(kind))
     found = (getattr(member, at, member) for member in members for at in _WAYS_TO_CODE)
     return [function for function in found if _is_the_scripts(function)]
+
+
+def _ways_up(own: type) -> list[str]:
+    """The words by which a method calls a library's, which cannot be read."""
+    bases = (each for each in own.__mro__ if not parts.is_its_class(each))
+    return ["super", *(each.__name__ for each in bases if hasattr(each, "state_dict"))]
 
 
 def _is_the_scripts(function: object) -> bool:

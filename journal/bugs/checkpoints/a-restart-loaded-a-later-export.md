@@ -1,0 +1,20 @@
+# A full restart loaded a later export than the job had begun from
+
+**Found by** an independent model tester (scripts2-10).
+
+**How it showed.** A job began from another's export of step 10. That one exported step 70 to the same folder. After a
+full restart, before its first checkpoint, the job trained only 20 of its 80 steps and exited 0.
+
+**Cause.** Nothing recorded which export the job had begun from.
+
+**Fix.** One rank marks the export's step in the checkpoint folder. A restart that finds another step is refused, since
+the first export is gone.
+
+**Options.** A digest of the metadata would also tell two exports of one step apart. But it would refuse a script that
+converts another program's folder anew at each start, since each save has an id of its own.
+
+**Still open.** An export that is replaced by another of the same step is loaded, and so is any if `step=` is given
+(`test_nor_does_it_if_the_step_is_the_same`, an expected failure).
+
+**Test.** `test_a_restart_does_not_load_an_export_that_has_taken_the_place_of_the_jobs`, in
+`tests/pytorch/test_exports.py`.
