@@ -43,3 +43,10 @@ def test_each_gets_its_turn_when_most_of_the_job_is_cut_off():
 
 def test_a_handshake_from_before_an_outage_does_not_clear_its_switch():
     assert trial("switch", 12).violations == []
+
+
+@pytest.mark.xfail(strict=True, reason="with most hosts unheard, none that answers is relayed")
+def test_a_hang_is_named_when_most_of_the_job_is_cut_off():
+    cut = fault("mgmt_partition", "h0..h11", at_s=5.0)
+    outcome = play(cut, fault("gpu_hang", "h9", at_s=AT_S), for_s=58).outcome
+    assert [each.hosts for each in outcome.verdicts if each.hosts] == [["h9"]]

@@ -17,3 +17,7 @@ found. All are probed while they are at most half of the hosts and the coordinat
 **Cost, and what is left.** Three probes for each unheard host, from 2.5 s on in place of 25 s. That load has
 not been measured at full size. The counts in `cuts.py`, `controls.py` and `rootless.py`, and `FEW_HOSTS`, are
 as they were.
+
+**What failed.** Asking for relays whenever hosts are unheard. With 200 of 204 hosts 30 s behind, each relay made
+a report that joined the backlog, and a hang had no verdict in 60 s (`tests/virtual/test_large_jobs.py`). So when
+most hosts are unheard, those that answer are only probed. A hang on one of those is still not named.

@@ -85,7 +85,13 @@ class Investigation:
         self._clocks.look(case, partial(self._roster.all_moved_at_s, now_s=now_s), now_s)
         if case and being_checked(self._state, self._roster, now_s):
             self._clocks.answer(())  # the job is starting, and a check has a time-out of its own
-        unseen = self._unseen(unheard_s, now_s)
+        if len(unheard_s) > max(MANY_HOSTS, len(self._state.known) / 2):
+            # All may be behind one backlog, so a host that answers probes is asked for no report.
+            unheard_s = {h: x.for_s for h, x in case.facts.silences.items()} if case else {}
+            probed += [host for host, for_s in unheard_s.items() if not for_s]
+            unseen = [h for h, for_s in unheard_s.items() if for_s > 2 * self._roster.patience_s]
+        else:
+            unseen = self._unseen(unheard_s, now_s)
         returning = returns.candidates(self._state, self._roster, now_s)
         vouchers = witnesses(self._state, self._roster, now_s)[0] if returning else []
         behind_s = self._roster.behind_s(now_s) if self._roster.is_behind(now_s) else 0.0
