@@ -266,6 +266,14 @@ def test_a_rank_with_no_twin_divides_each_element_once():
     assert {v for each in parameters for v in each.grad.to_dense().flatten().tolist()} == {0.25}
 
 
+def test_and_a_gradient_that_is_a_conjugate_view():
+    weight = torch.ones(2, dtype=torch.cfloat, requires_grad=True)
+    (weight.conj() * 4j).real.sum().backward()
+    assert weight.grad.is_conj()
+    Average(Offer([weight], [], Change(), b"", {}, divisor=4), [], None, []).put_back()
+    assert weight.grad.tolist() == [1j, 1j]
+
+
 def test_lent_buckets_hold_earlier_rounds_and_are_summed_again(job):
     job.plain_step()
     job.plain_step()

@@ -246,6 +246,15 @@ def test_a_gradient_that_is_set_by_hand_is_watched_though_its_weight_is_frozen()
     assert work.is_spoiled
 
 
+def test_a_buffer_that_is_overwritten_and_never_cleared_is_refused():
+    flat = torch.ones(3)  # as an earlier step has left it
+    work = Work([Round((0, 1))], 0, State([torch.nn.Linear(2, 2)], []), POSITION, dict)
+    with pytest.raises(RefusalError, match="an earlier step has left"):
+        for batches in Step(0, 0, {}, int, int, int, work).rounds(buffers=[flat]):
+            for batch in batches:
+                flat.fill_(batch + 1)
+
+
 def test_a_round_gives_its_batches_only_once():
     replica = Replica(Script.draw(random.Random(0)))
     work = Work([Round((0, 1))], 0, replica.state, POSITION, dict)

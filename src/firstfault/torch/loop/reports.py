@@ -196,6 +196,7 @@ class Reports:
             raise totals_differ()
         if dealer:
             course.deals_homes, course.splits_rounds = dealer.deals_homes, dealer.splits_rounds
+            course.seed_places = dealer.seed_places or []
         used: dict[int, Any] = course.use(
             decided.members,
             decided.joined,
