@@ -15,4 +15,5 @@ seed at the script's first call of `phases` would have needed no state, but woul
 **Still open.** If only some replicas make that call before the first such loop, they draw otherwise than the rest, and the loop is unverified. Twins
 would have to agree before their first passes, and have no exchange there.
 
-**Test.** `test_they_still_do_once_one_replica_has_seeded_its_ranks_alike_for_an_evaluation`, whose second case is that expected failure.
+**Test.** `test_they_still_do_once_one_replica_has_seeded_its_ranks_alike_for_an_evaluation`, whose second case is that expected failure, and
+`test_a_rerun_compares_its_ranks_seeds_anew`.
