@@ -10,3 +10,11 @@ By a model that wrote none of the change.
 | `checks/updates.py` excuses one element of the update for each element of the mean that is mostly rounding | Yes where the means are equal, as after most restarts. Otherwise it misses a difference in no more elements than that, since it drops the furthest and not those very ones. The old form refused sound jobs there. Its test shows that a changed rate is still seen |
 | `sit_out/shadows.py` may drop a shadow that is one step behind | Yes. It still needs every seated twin to have waited as long as before, and a declared section still spares it |
 | `check_few_repeats` allows one more pass | Yes, for the product as it is now: one pass, only in the step that calibrates a loop, and only for recipes with a `Counts` and no stream in `own=` |
+
+## Two scripts that 0.4.0 trained rightly, and that are now refused
+
+- **One that clamps each batch's gradient within `step.work`.** 0.4.0 refused it with one batch for each replica, and with more it added the earlier
+  batches back before it looked. The refusal stays: the manual's rules forbid clipping before `reduce()`, and to let it pass would also let pass a clip
+  after a share's last batch, which would then reach that batch alone.
+- **One that adds to all gradients by hand, while its optimizer clears only some.** That is the new refusal of writes to what an earlier step has left.
+  `model.zero_grad()` mends it.
