@@ -1,5 +1,9 @@
 """An untracked number that steers training is told from one that is only logged."""
 
+import sys
+from argparse import Namespace
+from types import SimpleNamespace
+
 import pytest
 
 torch = pytest.importorskip("torch")
@@ -98,3 +102,26 @@ def test_a_restart_that_has_lost_a_patience_count_is_refused_unless_that_is_only
 ):
     done = job(RESTARTS + PATIENCE.replace("job.stop()", acts), flags=["--no-sit-out"])
     assert done.status == status and said in done.output
+
+
+@pytest.mark.parametrize(
+    ("test", "steers"),
+    [
+        ("args.patience", False),
+        ("'--patient' in sys.argv", False),
+        ("not args.patience", True),
+        ("is_late", True),
+        ("job.step > 100", True),
+    ],
+)
+def test_a_branch_that_the_settings_rule_out_steers_nothing(test, steers):
+    source = f"""
+for step in job.steps(1000):
+    if {test}:
+        if worse > 3:
+            job.stop()
+    is_late = step.number > 100
+"""
+    values = {"args": Namespace(patience=0), "sys": sys, "is_late": False}
+    values["job"] = SimpleNamespace(step=0)
+    assert ("worse" in steering.names_in(source, values=values)) == steers

@@ -11,8 +11,9 @@ import ast
 import linecache
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
-from functools import cache
+from typing import Any
 
+from firstfault.torch.checks.settings import drop_dead_branches
 from firstfault.torch.state import parts
 
 _ACTS = "stop", "backward", "step", "clip_grad_norm_", "clip_grad_value_"
@@ -21,24 +22,32 @@ _CLOCKS = {"time", "monotonic", "perf_counter", "process_time", "now"}
 _TRAINING, _CLOCK = "<training>", "<clock>"
 _JUST_SET = "="  # after a name, where only that name's sources matter
 
+_found: dict[tuple[str, frozenset[str]], set[str]] = {}  # by file, and its running functions
+
 
 def names() -> set[str]:
     """Variables of the frames that lead here, and their attributes, as the seal names them."""
-    running = defaultdict[str, set[str]](set)
+    running, values = defaultdict[str, set[str]](set), defaultdict[str, dict[str, Any]](dict)
     for frame in parts.frames():
-        running[frame.f_code.co_filename].add(frame.f_code.co_name)
-    sources = (("".join(linecache.getlines(file)), frozenset(of)) for file, of in running.items())
-    return set().union(*(names_in(*each) for each in sources))
+        running[file := frame.f_code.co_filename].add(frame.f_code.co_name)
+        values[file] = {**frame.f_globals, **frame.f_locals, **values[file]}
+    for file, of in running.items():
+        if (key := (file, frozenset(of))) not in _found:
+            _found[key] = names_in("".join(linecache.getlines(file)), key[1], values[file])
+    return set().union(*(_found[file, frozenset(of)] for file, of in running.items()))
 
 
-@cache
-def names_in(source: str, running: frozenset[str] = frozenset()) -> set[str]:
+def names_in(
+    source: str, running: frozenset[str] = frozenset(), values: Mapping[str, Any] | None = None
+) -> set[str]:
     """Less those that come from a clock, which no other process could repeat."""
     flow = _Flow(running)
     try:
-        flow.read(ast.parse(source), set())
+        tree = ast.parse(source)
     except SyntaxError:  # the file has been edited since it was run
         return set()
+    drop_dead_branches(tree, values or {})
+    flow.read(tree, set())
     found = _upstream(_TRAINING, flow.sources)
     return {name for name in found if _CLOCK not in _upstream(name, flow.sources)}
 
