@@ -132,3 +132,18 @@ def test_a_collators_own_generators_give_a_batch_the_same_whatever_was_read_befo
     assert other.read(2) == drawn[2] and len({n for batch in drawn for n in batch}) == 12
     assert batches_of(range(9), Drawing(8)).read(2) != drawn[2]
     assert collate(None) == Drawing(7)(None)  # for the script's own draws
+
+
+@pytest.mark.parametrize("seeds", [(1, 2), (1, 1)])
+def test_two_transforms_draw_alike_only_if_they_were_seeded_alike(seeds):
+    class Views:
+        def __call__(self, _):
+            return self.first(None), self.second(None)
+
+    views = Views()
+    views.first, views.second = map(Drawing, seeds)
+    for each, seed in zip((views.first, views.second), seeds, strict=True):
+        del each.seed
+        each.inner.torch.manual_seed(seed)
+    first, second = batches_of(range(9), views).read(0)
+    assert [a == b for a, b in zip(first, second, strict=True)] == [seeds[0] == seeds[1]] * 4

@@ -1,5 +1,6 @@
 """Random numbers outside the passes, which must be alike in every replica and through any fault."""
 
+import pickle
 import random
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager
@@ -31,9 +32,12 @@ def alike(hook: str, seed: int, number: int, device: torch.device) -> Iterator[N
 @contextmanager
 def seeded_within(holders: Iterable[Any], seed: int, number: int) -> Iterator[None]:
     """Seeds for one batch each generator that a data set or a collator keeps, and puts it back."""
-    found = {id(each): (each, salt) for one in holders for each, salt in _kept(one, MAX_DEPTH)}
+    kept = (each for at, one in enumerate(holders) for each in _kept(one, str(at), MAX_DEPTH))
+    found = {id(each): (each, salt) for each, salt in kept}
+    salts: dict[object, str] = {}  # two that were seeded alike, as for an image and its mask
     with ExitStack() as undo:
-        for each, salt in found.values():
+        for each, own in found.values():
+            salt = salts.setdefault(_state_of(each), own) if len(found) > 1 else own
             value = xxhash.xxh32_intdigest(f"{seed} {salt} {number}".encode())
             if isinstance(each, torch.Generator):
                 undo.callback(each.set_state, each.get_state())
@@ -45,14 +49,24 @@ def seeded_within(holders: Iterable[Any], seed: int, number: int) -> Iterator[No
             elif isinstance(each, numpy.random.RandomState):
                 undo.callback(each.set_state, each.get_state(legacy=False))
                 each.seed(value)
-            elif not isinstance(each, random.SystemRandom):
+            else:
                 undo.callback(each.setstate, each.getstate())
                 each.seed(value)
         yield
 
 
-def _kept(holder: Any, depth: int) -> Iterator[tuple[Any, str]]:
-    """Each with its name and its holder's `seed`, so that no two draw the same."""
+def _state_of(generator: Any) -> object:
+    if isinstance(generator, torch.Generator):
+        return generator.get_state().numpy().tobytes()
+    if isinstance(generator, numpy.random.Generator):
+        return pickle.dumps(generator.bit_generator.state)
+    if isinstance(generator, numpy.random.RandomState):
+        return pickle.dumps(generator.get_state(legacy=False))
+    return generator.getstate()
+
+
+def _kept(holder: Any, path: str, depth: int) -> Iterator[tuple[Any, str]]:
+    """Each with its path and its holder's `seed`, so that no two draw the same."""
     holder = holder.__self__ if isinstance(holder, MethodType) else holder
     if isinstance(holder, type | ModuleType) or not (parts := getattr(holder, "__dict__", None)):
         return
@@ -60,7 +74,7 @@ def _kept(holder: Any, depth: int) -> Iterator[tuple[Any, str]]:
     if seed is not None and hasattr(type(holder), "create_rng"):
         holder.create_rng()  # as Hugging Face's collators would, within their first batch
     for name, part in list(parts.items()):
-        if isinstance(part, _GENERATORS):
-            yield part, f"{name} {seed} {depth}"
+        if isinstance(part, _GENERATORS) and not isinstance(part, random.SystemRandom):
+            yield part, f"{path}.{name} {seed}"
         elif depth > 1:
-            yield from _kept(part, depth - 1)
+            yield from _kept(part, f"{path}.{name}", depth - 1)

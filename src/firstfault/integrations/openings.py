@@ -8,14 +8,15 @@ A hook that opens an epoch often changes the data or a rate, which must not happ
 run again only if a later hook of its owner fails in the new lead for want of something.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import AbstractContextManager, ExitStack
 from functools import partial, wraps
+from types import MethodType
 from typing import Any, NamedTuple, TypeVar
 
 import torch
 
-from firstfault.integrations import world
+from firstfault.integrations import contents, world
 from firstfault.integrations.meetings import alone
 from firstfault.integrations.together import Together
 from firstfault.torch.state.randomness import aside
@@ -31,8 +32,11 @@ class _Missed(NamedTuple):
 
 
 class Openings:
-    def __init__(self, together: Together, model: torch.nn.Module) -> None:
-        self._together, self._model = together, model
+    def __init__(
+        self, together: Together, model: torch.nn.Module, updaters: Callable[[], Iterable[Any]]
+    ) -> None:
+        """`updaters` gives the optimizers and their schedules."""
+        self._together, self._model, self._updaters = together, model, updaters
         self._missed: list[_Missed] = []
         self._of_the_epoch: list[tuple[Any, Callable[[], object]]] = []  # likewise
         self._guards = ExitStack()
@@ -73,7 +77,9 @@ class Openings:
         missed, self._missed = self._missed, []
         kept = [_given_since(each.owner, each.before) for each in missed]
         for (owner, hook, _), attributes in zip(missed, kept, strict=True):
-            _run_again(owner, hook, attributes, keeping)
+            unchanged = *self._model.parameters(), *self._model.buffers()
+            with contents.kept(owner, self._updaters(), unchanged):
+                _run_again(owner, hook, attributes, keeping)
         of_the_epoch, self._of_the_epoch = self._of_the_epoch, []
         for owner, hook in of_the_epoch:
             self._guard(owner, hook, keeping)
@@ -81,9 +87,12 @@ class Openings:
     def _guard(self, owner: Any, opening: Callable[[], object], keeping: Keeping) -> None:
         due = [opening]
 
-        def guarded(plain: Callable[..., Any]) -> Callable[..., Any]:
-            @wraps(plain)
-            def call(*arguments: Any, **options: Any) -> Any:
+        def guarded(hook: str) -> Callable[..., Any]:
+            """A method, since a module may be pickled with it."""
+            plain = getattr(owner, hook)
+
+            @wraps(getattr(type(owner), hook))
+            def call(_: Any, *arguments: Any, **options: Any) -> Any:
                 try:
                     return plain(*arguments, **options)
                 except (AttributeError, LookupError, TypeError):
@@ -92,10 +101,11 @@ class Openings:
                 _run_again(owner, due.pop(), {}, keeping)
                 return plain(*arguments, **options)
 
-            return call
+            call.__name__ = hook  # by which it is unpickled
+            return MethodType(call, owner)
 
         for hook in _own_hooks(owner) - vars(owner).keys():
-            vars(owner)[hook] = guarded(getattr(owner, hook))
+            vars(owner)[hook] = guarded(hook)
             self._guards.callback(vars(owner).pop, hook, None)
 
     def _marks(self) -> list[object]:
@@ -103,7 +113,8 @@ class Openings:
         plain = [each for each in tensors if not torch.nn.parameter.is_lazy(each)]
         modules = self._model.modules()
         hooks = [(len(each._forward_hooks), len(each._forward_pre_hooks)) for each in modules]
-        return [*((id(each), each._version, each.requires_grad) for each in plain), *hooks]
+        found = [(id(e), e._version, e.requires_grad, len(e._backward_hooks or ())) for e in plain]
+        return [*found, *hooks]
 
 
 def _run_again(

@@ -12,6 +12,7 @@ import xxhash
 from lightning.pytorch.callbacks import ModelCheckpoint
 from lightning.pytorch.cli import SaveConfigCallback
 from lightning.pytorch.trainer import call
+from torchmetrics import Metric
 
 from firstfault.integrations import resumes
 from firstfault.integrations.lightning import checkpoint_hooks, lost_files
@@ -97,7 +98,7 @@ class Starting:
     def _watch_openings(self) -> Openings:
         """The module is watched from outside, since a callback may copy it meanwhile."""
         module, plain = self._trainer.lightning_module, call._call_lightning_module_hook
-        openings = Openings(self._together, module)
+        openings = Openings(self._together, module, self._updaters)
         for each in self._trainer.callbacks:
             is_for_one_start = isinstance(each, SaveConfigCallback | ModelCheckpoint)
             openings.watch(each, [] if is_for_one_start else ["setup", *_OPENINGS])
@@ -110,13 +111,21 @@ class Starting:
         self._watching.callback(setattr, call, "_call_lightning_module_hook", plain)
         return openings
 
+    def _updaters(self) -> list[Any]:
+        trainer = self._trainer
+        return [*trainer.optimizers, *(each.scheduler for each in trainer.lr_scheduler_configs)]
+
     @contextmanager
     def _keeping(self, owner: Any) -> Iterator[None]:
         module = self._trainer.lightning_module
         state = {} if owner is module else copy.deepcopy(owner.state_dict())
         hooked = copy.deepcopy(checkpoint_hooks.save(self._trainer))
         outer, module._current_fx_name = module._current_fx_name, "on_train_start"
-        yield
+        with ExitStack() as undo:
+            for each in (each for each in module.modules() if isinstance(each, Metric)):
+                vars(each)["reset"] = lambda: None  # its twins' are not reset now
+                undo.callback(vars(each).pop, "reset")
+            yield
         module._current_fx_name = outer
         checkpoint_hooks.load(self._trainer, hooked, {})
         if state:

@@ -199,7 +199,9 @@ class Trainer(transformers.Trainer):  # type: ignore[misc]
         self._place.epoch, self._place.index = epoch, index
         syncs = any(isinstance(each, torch.nn.SyncBatchNorm) for each in self.model.modules())
         check_settings(NAME, {"SyncBatchNorm": syncs and world.job().dp > 1})
-        self._openings = Openings(self._together, self.model)
+        self._openings = Openings(
+            self._together, self.model, lambda: [self.optimizer, self.lr_scheduler]
+        )
         for each in filterfalse(_reports, self.callback_handler.callbacks):
             self._openings.watch(each, ["on_train_begin"])
         handler = self.callback_handler
