@@ -81,3 +81,12 @@ def test_a_module_can_be_saved_whole_in_the_epoch_in_which_the_lead_has_changed(
     rig.lead()
     assert module.on_epoch_end() == 1
     assert pickle.loads(pickle.dumps(module)).on_epoch_end() == copy.deepcopy(module).began == 1
+
+
+@pytest.mark.xfail(strict=True, reason="the hook opens it again, as it would in a full restart")
+def test_a_log_that_rank_0_has_begun_is_not_emptied_by_a_new_lead(tmp_path):
+    rig, log = Rig(), tmp_path / "log.csv"
+    rig.openings.run(Meter(), lambda: rig.asks() and log.write_text("step\n"))
+    log.write_text("step\n1\n")  # by the first lead
+    rig.lead()
+    assert log.read_text() == "step\n1\n"

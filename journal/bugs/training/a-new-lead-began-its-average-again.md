@@ -16,7 +16,7 @@ gradient is left alone, as one that changed the model is. Leaving alone each hoo
 anything in place would be simpler, but one that also opens a file would then crash the new lead.
 
 **What remains.** What such a hook does outside its owner is done again, as in a full restart. A log
-that it opens with `"w"` begins anew.
+that it opens with `"w"` begins anew, which an expected failure shows.
 
 **Cost.** A new lead copies that owner's tensors, other than the model's, to the host, once.
 
