@@ -7,6 +7,7 @@ import socket
 import pytest
 import uvloop
 
+from firstfault import records
 from firstfault.wire import tls
 from firstfault.wire.credentials import write_credentials
 from firstfault.wire.frames import LENGTH, OLDEST_VERSION, VERSION, Hello, frame
@@ -256,3 +257,10 @@ def test_credentials_are_private_and_only_ever_added_to(secure):
     assert list(map(len, tls.probe_keys(secure))) == [32]
     with pytest.raises(tls.CredentialsError, match="cannot be the name"):
         write_credentials(secure, {}, ["../h3"])
+
+
+@pytest.mark.parametrize(("frames", "newest_record"), [(5, 6), (6, 7)])
+def test_a_release_that_would_stop_at_our_records_is_no_peer(frames, newest_record):
+    assert newest_record < records.FORMAT
+    with pytest.raises(ValueError, match="upgrade c1"):
+        Hello(frames, *C1, frames).check_version()

@@ -16,7 +16,7 @@ from msgspec import Struct
 from firstfault.wire.peers import PeerRole
 
 VERSION = 7
-OLDEST_VERSION = 6  # that this release also speaks
+OLDEST_VERSION = 7  # that this release also speaks, whose releases must read its records
 LENGTH = struct.Struct(">I")
 
 _encode = msgspec.msgpack.Encoder().encode
