@@ -4,9 +4,12 @@ import shutil
 import time
 from functools import partial
 from itertools import count
+from types import SimpleNamespace
 
 import pytest
+from click.testing import CliRunner
 
+from firstfault.cli import backup as command
 from firstfault.cli.backup import _read_back
 from firstfault.coordinator import backup
 from firstfault.coordinator.api.errors import Rejected
@@ -119,3 +122,24 @@ def test_a_failure_at_any_file_leaves_no_backup(data, monkeypatch, tmp_path):
         except (OSError, Rejected):
             assert list(tmp_path.iterdir()) == [data]
     assert results == [(False, SENT)]
+
+
+@pytest.mark.parametrize(("wait_s", "status"), [(600, 0), (0, 4)])
+def test_it_waits_for_a_new_disk_to_note_its_repair(data, monkeypatch, wait_s, status):
+    """A coordinator holds every event a moment before its folders say so."""
+    wholeness, asked = filled(data / "bulk-0").wholeness, count()
+    wholeness.spoil()
+
+    def barrier():
+        if next(asked) == 2:
+            wholeness.repaired()
+        return 0
+
+    client = SimpleNamespace(barrier=barrier, stale=False)
+    monkeypatch.setattr(command, "connect", lambda *_: client)
+    monkeypatch.setattr(command, "RETRY_S", 0)
+    path = data.with_name("firstfault.toml")
+    path.write_text(f'[[coordinator]]\nname = "c0"\ndata = "{data}"\n')
+    words = str(data.with_name("copy")), "-c", str(path), f"--wait={wait_s}"
+    result = CliRunner().invoke(command.backup, words)
+    assert result.exit_code == status, result.output

@@ -14,6 +14,7 @@ from firstfault.coordinator.api.archive import Archive
 from firstfault.coordinator.api.client import Client
 from firstfault.coordinator.api.errors import Rejected, Unreachable
 from firstfault.coordinator.backup import check_paths, write_backup
+from firstfault.store.wholeness import repaired_flaws
 
 RETRY_S = 0.5
 TELL_EVERY_S = 2.0
@@ -41,7 +42,9 @@ def backup(folder: Path, path: Path, name: str | None, wait_s: float) -> None:
         check_paths(me.data, folder)
         client = connect(path, [str(me.location.api_address)], None)
         deadline_s = time.monotonic() + wait_s
-        while (decided := _confirmed(client)) is None and time.monotonic() < deadline_s:
+        while (decided := _confirmed(client)) is None or _awaits_repair(me.data):
+            if time.monotonic() >= deadline_s:
+                break
             progress.say(f"Waiting for {me.name} to catch up with a majority.")
             time.sleep(RETRY_S)
         check = partial(_read_back, at_least=decided or 0)
@@ -79,6 +82,12 @@ def _confirmed(client: Client) -> int | None:
     except Unreachable:
         return None
     return None if client.stale else records
+
+
+def _awaits_repair(data: Path) -> bool:
+    """A new or damaged folder holds everything a moment before it says so, as its copy must."""
+    folders = data, *filter(Path.is_dir, data.iterdir())
+    return any(repaired_flaws(each) is None for each in folders if each.name != "lost+found")
 
 
 def _read_back(copy: Path, at_least: int) -> tuple[int, bool]:
