@@ -21,7 +21,7 @@ thousand, and one starved rank or one `--disturbed` machine turned four checks o
 - A replica that has yet to train gets twice `resync_s` more, and a dead GPU the delay of its record.
 - A full restart that has asked for a survivor's save gets as long as the unsaved steps took. This was missed at first, and broke a test of `tests/policy`.
 - A replica that has been restarted three times, or a job past `max_full_restarts`, may wait for an operator. The checker counts the plans itself, and does not ask the product whether it is holding them.
-- A replica that pauses alone, or is parked for want of untouched hosts, need not train at the end.
+- A replica that pauses alone, or is parked for want of untouched hosts, need not train at the end. Its short pauses [excuse nothing else](bugs/simulator/an-excuse-turned-off-the-checks-of-liveness.md).
 
 **Options.** Scaling the slack with the scenario's time-outs would judge the 10 s scenarios too. It was not taken: real processes on a busy machine are seconds
 late, and those scenarios have `[expect]`. They now say `not checked: liveness` and why.

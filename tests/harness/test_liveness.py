@@ -76,6 +76,40 @@ def test_planned_work_that_never_ends(asked):
     assert "ends" in failed(scenario, [*ledger, *rest])
 
 
+LOADER = {"kind": "loader", "replica": 1, "every_steps": 20, "for_s": 0.5}
+
+
+def test_a_replicas_short_pauses_excuse_no_dead_job():
+    scenario = scene(**LONG, pause=[LOADER], job={"min_replicas": 4})
+    sound = run(scenario)
+    assert failed(scenario, sound) == set()
+    assert "liveness" in failed(scenario, frozen_at(sound, sound.zero_s + 30))
+
+
+def with_its_operator_ignored(asked, **tables):
+    tables |= LONG | {"duration_s": 150, "job": {"standby": 1, "spares": 4}}
+    scenario = scene(asked, **tables)
+    history = seen.History([*run(scene(**tables)), *run(scenario).of(seen.Fired)])
+    return outcome.conclude(scenario, history)
+
+
+@pytest.mark.parametrize("pauses", [[], [LOADER]])
+def test_an_eviction_that_is_never_granted(pauses):
+    result = with_its_operator_ignored(fault("maintenance", "h3"), pause=pauses)
+    assert result.violations == ["ends: h3 still run ranks, though they were evicted"]
+
+
+def test_a_resize_that_is_never_granted_is_not_passed_in_silence():
+    result = with_its_operator_ignored(fault("resize", replicas=3))
+    assert result.unchecked == ["ends, for 'resize': no such request was granted"]
+
+
+def test_nor_is_a_job_that_may_wait_for_an_operator():
+    scenario = scene(fault("gpu_fatal", "h3"), **LONG, policy={"max_restarts": 0})
+    (gap,) = outcome.conclude(scenario, run(scenario)).unchecked
+    assert gap.startswith("liveness, ends: replicas [0, 1, 2, 3] may be waiting")
+
+
 def test_a_run_that_is_too_short_to_show_a_recovery_says_so():
     scenario = scene(fault("gpu_fatal", "h3"))
     (gap,) = outcome.conclude(scenario, run(scenario)).unchecked

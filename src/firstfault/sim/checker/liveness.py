@@ -15,7 +15,7 @@ from firstfault.sim.checker import deadline
 from firstfault.sim.checker.planned import evicted
 from firstfault.sim.checker.run import Injected, Run
 from firstfault.sim.checker.stops import stops_its_hosts
-from firstfault.sim.checker.verdicts import BLOCKS, ORDER_S, served
+from firstfault.sim.checker.verdicts import BLOCKS, ORDER_S, RIDES_OUT, served
 
 SLACK_S = 60.0  # for a verdict, or for a host that is sound again to be tested
 IDLE_STEPS = 6  # a job that has not stepped for this many steps' time is not training
@@ -53,22 +53,42 @@ def planned_work_ends(run: Run) -> Iterator[str]:
     seats = run.job.at_size(run.view.size).seats
     if asked and asked[-1] != seats and (asked[-1] < seats or _has_room_for(run, asked[-1])):
         yield f"the job has {seats} replicas at the end, and was asked for {asked[-1]}"
-    staying = set(run.holders.values()).intersection(evicted(run, len(run.decisions)))
+    lasting = (hit for hit in run.faults.values() if hit.until_s > run.end_s)
+    asked_out = (hit.targets for hit in lasting if isinstance(hit.fault, faults.Maintenance))
+    out = set(evicted(run, len(run.decisions)))
+    out.update(*(() if run.job.policy.observe_only else asked_out))  # granted or not
+    staying = out.intersection(run.holders.values())
     if staying and len(_idle_hosts(run)) >= len(staying):
         yield f"{', '.join(sorted(staying, key=natural))} still run ranks, though they were evicted"
 
 
 def replicas_train_at_the_end(run: Run) -> Iterator[str]:
-    if why_unsettled(run) or not run.steps:
+    if why_unsettled(run) or not (run.steps and _can_train(run)):
         return
-    job = run.job.at_size(run.view.size)
-    due = set(range(job.dp)) - _excused(run)
-    if len(due) < (job.min_replicas if job.elastic else job.dp):
-        return
+    pausing = (pause.replica for pause in run.scenario.pauses if pause.replica is not None)
+    due = _due(run) - run.topology.closure(pausing)
     if (idle_s := run.end_s - run.steps[-1].at_s) > _steps_s(run):
         yield f"the job has taken no step in its last {idle_s:.0f} s"
     elif out := sorted(due.difference(run.final_replicas)):
         yield f"replicas {out} do not train at the end"
+
+
+def gaps(run: Run) -> Iterator[str]:
+    """What these checks leave out in this run, and why."""
+    if why := why_unsettled(run):
+        yield f"liveness, ends: {why}"
+        return
+    waiting = f"replicas {sorted(_excused(run))} may be waiting for a host, an agent or an operator"
+    if not _can_train(run):
+        yield f"liveness, ends: {waiting}"
+    elif _excused(run) and any(isinstance(hit.fault, _REQUESTS) for hit in run.faults.values()):
+        yield f"ends: {waiting}"
+    sizes = {made.record.size for made in run.decisions if isinstance(made.record, records.Resize)}
+    went_back = any(plan.is_rollback for _, plan in run.plans)
+    for fault in (hit.fault for hit in run.faults.values()):
+        is_refused = isinstance(fault, faults.Resize) and fault.replicas not in sizes
+        if is_refused or (isinstance(fault, faults.Rollback) and not went_back):
+            yield f"ends, for {fault.id!r}: no such request was granted"
 
 
 def why_unsettled(run: Run) -> str:
@@ -179,12 +199,24 @@ def _held(run: Run, at_s: float) -> set[int]:
     return run.topology.closure(r for r, count in times.items() if count >= RESTARTS_TO_HOLD)
 
 
+def _due(run: Run) -> set[int]:
+    return set(range(run.job.at_size(run.view.size).dp)) - _excused(run)
+
+
+def _can_train(run: Run) -> bool:
+    job = run.job.at_size(run.view.size)
+    return len(_due(run)) >= (job.min_replicas if job.elastic else job.dp)
+
+
 def _excused(run: Run) -> set[int]:
-    """Replicas that pause alone, or lack a host, an agent or an operator's word at the end."""
+    """Replicas that lack a host, an agent or an operator's word at the end, or pause like hangs."""
     lasting = (hit for hit in run.faults.values() if hit.until_s > run.end_s)
     deaf = (hit.targets for hit in lasting if isinstance(hit.fault, _KEEPS_RANKS_FROM_STARTING))
     out = served(run, run.view, (*sum(deaf, ()), *run.disturbed)) | _held(run, run.end_s)
-    out.update(pause.replica for pause in run.scenario.pauses if pause.replica is not None)
+    timing = run.job.timing
+    shortest_s = RIDES_OUT * min(timing.stall_limit_s, timing.collective_timeout_s)
+    long = (pause for pause in run.scenario.pauses if pause.for_s >= shortest_s)
+    out.update(pause.replica for pause in long if pause.replica is not None)
     idle = len(_idle_hosts(run))
     for replica in run.view.parked:
         holders = [run.view.holder(run.job, place) for place in run.topology.places_of(replica)]

@@ -8,8 +8,7 @@ from firstfault.sim.checker.run import Run
 
 
 def unchecked(run: Run) -> Iterator[str]:
-    if why := liveness.why_unsettled(run):
-        yield f"liveness, ends: {why}"
+    yield from liveness.gaps(run)
     if not run.virtual:
         yield "status, and the votes in quorum: only virtual time records them"
     if run.disturbed:
