@@ -340,6 +340,14 @@ def test_a_restart_for_too_few_replicas_loads_what_the_survivor_held(is_evicted)
     assert (plan.escalation, plan.restore and plan.restore.step) == ("below_min_replicas", 30)
 
 
+def test_it_loads_what_the_evicted_held_if_that_is_later():
+    site = two_of_three_must_train()
+    site.steps[2] = 30
+    site.operator("evict", "h0", "h2")
+    (plan,) = site.state.plans
+    assert (plan.escalation, plan.restore.step) == ("below_min_replicas", 32)
+
+
 @pytest.mark.parametrize("trouble", ["suspended", "silent", "no room"])
 def test_another_survivor_is_asked_if_the_first_cannot_end_its_save(trouble):
     site = Site.training()
