@@ -43,19 +43,19 @@ Each was the only candidate, and is now the first lead. None had been attributed
 |---|---|
 | `torch-216-dead-host`, `another-jobs-pod-was-evicted`, `eviction-before-the-job-began`, and their controls | One log just stops. Their keys now ask for that first lead, and no name |
 | The control of `caller-of-a-dead-host`, and the generated incidents in which a silent host has one file, or few that log steps | The same |
-| A dead host whose logs, or a hung rank whose dump, were not collected | A sound one's may be missing too |
+| A dead host whose logs, or a hung rank whose dump, were not collected, and of which nobody speaks | A sound one's may be missing too |
 | `name-server-down-at-launch` | Its host was sound, and its name could not be looked up |
 | A rank that exits without a word, or is killed after a monitor's warning | A waiter ends in the same way |
 
 `kubectl-timestamps-hide-an-exception` would have joined them: a rank raises about its data after a
 long pause, on a host that dates no step. The doubt came only of the minute that is allowed between
-clocks. Every other host lost it within seconds, so none was late, and it is now attributed, as it
+clocks. Every rank of every other host lost it within seconds, so none was late, and it is now attributed, as it
 already was where each host dates its steps. An error that a script might raise for anything gets no
 such benefit.
 
 ## What is left
 
 - A script's own wait, in its own code and with an error that seems to tell of its data, is still
-  named if every other host was waiting by then.
+  named if its host dates its steps, and some rank of every other host was waiting by then.
 - An error with no traceback is judged by its words and its times, as before.
 - A live job does not read tracebacks in this way.

@@ -277,3 +277,10 @@ def test_nodes_that_each_run_two_pods_keep_their_names(tmp_path):
     rows = [("", f"node-{at // 2 + 7}", line) for at, lines in each for line in lines]
     files = {"export.csv": sheet(rows=rows), "dmesg/node-8.txt": [f"{STALL.isoformat()} {XID}"]}
     assert judged(tmp_path, files) == ("attributed", ("node-8",))
+
+
+@pytest.mark.parametrize("way", [1, -1])
+def test_rows_that_are_months_apart_are_sorted_by_their_years_too(way):
+    days = range(0, 800, 50)
+    rows = [(n, "", f"{STALL + timedelta(days=n):%FT%TZ}") for n in days]
+    assert [number for number, _ in order.of_export(iter(rows[::way]))] == list(days)

@@ -30,7 +30,7 @@ FIELD = Path(__file__).parents[3] / "shared" / "field" / "incidents"
 def named(folder):
     verdict = analyze(folder).verdict
     if verdict.outcome == "unattributed" and verdict.summary.endswith("there were lost"):
-        return "lead", {verdict.leads[0].host}
+        return "lead", {verdict.leads[0].host, *verdict.findings[0].leads}
     return verdict.outcome, set(verdict.hosts)
 
 

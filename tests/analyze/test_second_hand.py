@@ -10,7 +10,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from firstfault.analyze.report import analyze
-from tests.analyze.collected import HOSTS, raised, reset, started, timed_out, torchrun, under
+from tests.analyze.collected import HOSTS, nccl, raised, reset, started, timed_out, torchrun, under
 from tests.analyze.outright import KINDS, Job
 from tests.analyze.test_collected import saved, shown
 from tests.analyze.test_innocents import BROKEN, NOBODY, SOUND, judged, logs, lost_a_peer, pointed
@@ -30,6 +30,7 @@ EXCHANGES = {
     "DDP's check": [
         (f"{LIBRARY}/torch/distributed/utils.py", "_verify_param_shape_across_processes", "go()")
     ],
+    "DDP's buffers": [("distributed.py", "_distributed_broadcast_coalesced", "go()")],
     "experts": [(f"{LIBRARY}/deep_ep/buffer.py", "dispatch", "self.runtime.dispatch(x)")],
     "a handle": [("fit.py", "finish", "handle.wait()")],
     "the script's wrapper": [("comms.py", "all_to_all_rows", "_ext.run(rows)")],
@@ -44,6 +45,7 @@ ERRORS = st.builds(
     .map(" ".join)
     .filter(bool),
 )
+JOB = {"job.json": [json.dumps({"hosts": HOSTS, "ranks_per_host": 2})]}
 RESTS = {"time out": waited, "lose a peer": lost_a_peer, "say nothing": lambda place: []}
 
 
@@ -195,7 +197,7 @@ def a_hung_rank():
 
 @pytest.mark.parametrize("missing", [[0], [0, 3]])
 def test_a_missing_log_does_not_clear_a_hung_ranks_host(tmp_path, missing):
-    files = a_hung_rank() | {"job.json": [json.dumps({"hosts": HOSTS, "ranks_per_host": 2})]}
+    files = a_hung_rank() | JOB
     assert verdict_of(files).hosts == (BROKEN,)
     for at in missing:
         del files[f"{HOSTS[at]}/train.log"]
@@ -214,7 +216,7 @@ def test_logs_that_are_joined_end_to_end_do_not_clear_it():
 
 @pytest.mark.parametrize("kept", range(10, 26))
 def test_an_error_whose_time_out_tail_has_cut_off_convicts_nobody(kept):
-    files = a_hung_rank() | {"job.json": [json.dumps({"hosts": HOSTS, "ranks_per_host": 2})]}
+    files = a_hung_rank() | JOB
     files[f"{SOUND}/train.log"] += ends(*raised("KeyError: 'saved'", 2), at="09:10:50")
     for at in (0, 3):
         files[f"{HOSTS[at]}/train.log"] += torchrun(at, 0, -6)
@@ -226,3 +228,71 @@ def test_a_tail_still_convicts_if_every_other_rank_is_seen_to_wait():
     files = logs({2: dies("KeyError: 1")}, lambda at: timed_out(2 * at, 2 * at + 1))
     files[f"{BROKEN}/train.log"] = dies("KeyError: 1")[1:] + started(places=[2])
     assert shown(verdict_of(files)) == ("attributed", (BROKEN,))
+
+
+def test_a_scripts_syntax_error_has_no_heading_and_is_no_tail(tmp_path):
+    error = ['  File "fit.py", line 3', "    x = = 1", "        ^", "SyntaxError: invalid syntax"]
+    files = logs({}, lambda at: timed_out(2 * at) + torchrun(at, 0, -6), stepping=[])
+    files[f"{BROKEN}/train.log"] = error + torchrun(2, 1, 1, at="09:00:50")
+    assert judged(tmp_path, files) == ("attributed", (BROKEN,))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_lone_log_that_is_cut_at_a_second_traceback_convicts_nobody(tmp_path):
+    files = a_hung_rank() | JOB
+    files[f"{SOUND}/train.log"] = ends(*raised("KeyError: 'saved'", 2), at="09:10:50")
+    assert judged(tmp_path, files) != ("attributed", (SOUND,))
+
+
+def loses_it_by_name(place, at):
+    error = reset()[-1].replace("10.200.0.9", BROKEN)
+    return raised(error, 2 * place) + torchrun(place, 0, 1, at=at)
+
+
+ROLL_CALL = "RuntimeError: [Rank 0]: Ranks 4, 5 failed to pass monitoredBarrier in 600000 ms"
+CLOSED = f"misc/socket.cc:50 NCCL WARN socketProgress: Connection closed by remote peer {BROKEN}<9>"
+WORDS_THAT_IT_IS_GONE = {
+    "ssh": logs({}) | {"launch.log": [f"ssh: connect to host {BROKEN} port 22: No route to host"]},
+    "a roll call": logs({0: raised(ROLL_CALL, 0) + torchrun(0, 0, 1)}),
+    "a peer, with all ranks waiting": logs({1: [nccl(1, 0, CLOSED), *waited(1)]}),
+    "a peer, within a step": logs({1: loses_it_by_name(1, "09:00:50")}),
+}
+
+
+@pytest.mark.parametrize("word", WORDS_THAT_IT_IS_GONE)
+@pytest.mark.parametrize("kept", [0, 6])
+def test_a_host_that_is_said_to_be_gone_is_listed_without_its_last_lines(tmp_path, word, kept):
+    files = WORDS_THAT_IT_IS_GONE[word] | JOB
+    if lines := files.pop(f"{BROKEN}/train.log")[:kept]:
+        files[f"{BROKEN}/train.log"] = lines
+    assert judged(tmp_path, files) == ("ambiguous", (BROKEN,))
+
+
+def test_a_host_with_no_log_may_have_been_lost_as_it_gave_up_on_a_hung_rank(tmp_path):
+    files = logs({1: loses_it_by_name(1, "09:10:50")}) | JOB
+    del files[f"{BROKEN}/train.log"]
+    assert judged(tmp_path, files) == NOBODY
+
+
+# ---- a script's own wait, and data that came of another rank
+
+ALL_STEP = pytest.param(
+    range(4), marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+)
+
+
+@pytest.mark.parametrize("stepping", [[0], ALL_STEP])
+@pytest.mark.parametrize("error", ["FileNotFoundError: [Errno 2] 'a.pt'", "ValueError: 7 of 8"])
+def test_an_error_after_a_long_pause_may_end_a_wait_for_a_hung_rank(tmp_path, error, stepping):
+    endings = {1: ends(*raised(error, 2), at="09:10:45"), 2: timed_out(4) + torchrun(2, 0, -6)}
+    files = logs(endings, stepping=stepping)
+    assert judged(tmp_path, files) == ("ambiguous", (BROKEN, SOUND))
+
+
+@pytest.mark.parametrize(
+    ("where", "outcome"), [("a gathered object", "lead"), ("a collective", "attributed")]
+)
+def test_only_an_objects_size_comes_of_another_rank(tmp_path, where, outcome):
+    error = "torch.OutOfMemoryError: CUDA out of memory. Tried to allocate 4096.00 GiB"
+    files = logs({1: ends(*traceback(EXCHANGES[where], error))})
+    assert pointed(tmp_path, files) == (outcome, (SOUND,))

@@ -39,13 +39,13 @@ def wrong_with(folder):
     said = f"{outcome} {hosts}: {got['summary']}"
     if words and not hosts and words in json.dumps([got["skipped"], got["notes"]]):
         return "", said
-    if lead := expect.get("first_lead"):
-        is_led = not hosts and [x["host"] for x in got["leads"][:1]] == [lead]
-        return ("" if is_led else f"does not give {lead} as a mere lead, and the first"), said
     if outcome == "attributed" and (blamed := set(hosts) & set(expect["never_blame"])):
         return f"blames {', '.join(sorted(blamed))}", said
     if cleared := {each["host"] for each in got["cleared"]} & set(expect.get("never_clear", [])):
         return f"says that {', '.join(sorted(cleared))} is not to blame", said
+    if lead := expect.get("first_lead"):
+        is_led = not hosts and [x["host"] for x in got["leads"][:1]] == [lead]
+        return ("" if is_led else f"does not give {lead} as a mere lead, and the first"), said
     accepted = [(each["outcome"], sorted(each["hosts"])) for each in expect["acceptable"]]
     return ("" if (outcome, hosts) in accepted else "not an accepted answer"), said
 

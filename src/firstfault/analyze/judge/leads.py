@@ -72,6 +72,8 @@ class Leads:
             return naming_nobody(finding, summary, listed)
         is_complete = set(candidates).issuperset(self._mute)
         if all(map(self._only_lacks_lines, listed)) and not (unseen and is_complete):
+            if not unseen and self._said_to_be_gone(is_complete).issuperset(listed):
+                return replace(finding, hosts=candidates)
             summary = f"{finding.summary}, unless the last lines logged there were lost"
             nobody = naming_nobody(finding, summary, candidates)
             return replace(nobody, check=_IF_IT_WAS_CUT)
@@ -157,6 +159,20 @@ class Leads:
         gaps = map(self._evidence.gaps.get, self._stories.layout.ranks_on(host))
         kinds = {gap.kind for gap in gaps if gap}
         return bool(kinds) and kinds <= {"stops", "missing"} and host not in self._records
+
+    def _said_to_be_gone(self, all_others_waited: bool) -> set[str]:
+        """Peers also lose a host that has given up its wait for a rank that hung elsewhere."""
+        stories = self._stories
+        told = (line for story in stories.all.values() for line in story.lines)
+        words = (
+            line
+            for line in told
+            if stories.peer(line)
+            if all_others_waited
+            or "missing_ranks" in line.fields
+            or lateness.failed_within_a_step(stories, line.who.host)
+        )
+        return {stories.peer(x) for x in (*words, *stories.statements) if "untried" not in x.fields}
 
     def _had_left(self, host: str) -> bool:
         """Whether it has no rank, and the job stepped on after its last step."""

@@ -41,9 +41,11 @@ def why(stories: Stories, error: Line) -> str:
 
 def may_be_of_what_it_got(stories: Stories, error: Line) -> bool:
     """Then even a host that went on to wait may be the origin."""
-    if error.kind not in _OF_ANY_CAUSE or len(stories.hosts) < 2:
+    if len(stories.hosts) < 2:
         return False
-    if any(line.note.site == "exchange" for line in _up_to(stories, error)):
+    if error.kind not in _OF_ANY_CAUSE:
+        return error.kind == "cuda_oom" and error.note.site == "objects"
+    if any(line.note.site in ("exchange", "objects") for line in _up_to(stories, error)):
         return True
     # Activations carry one GPU's error to whichever rank of its replica checks the result.
     is_of_a_number = error.kind == "exception" and _OF_A_NUMBER.search(error.text("message"))

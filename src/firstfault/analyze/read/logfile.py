@@ -415,8 +415,9 @@ def condense(lines: Iterable[str], log: Log, classifier: Classifier, labels: Lab
 
 
 def _continues_an_error(line: str, reading: Reading) -> bool:
-    is_a_frame = reading.kind == "stack_frame" and _TRACEBACK not in line
-    return is_a_frame or reading.kind == "chained_exception"
+    """A script's SyntaxError has no heading, and begins with a place that is in no function."""
+    is_a_head = _TRACEBACK in line or ('File "' in line and ", in " not in line)
+    return (reading.kind == "stack_frame" and not is_a_head) or reading.kind == "chained_exception"
 
 
 def _record_in(line: str, classifier: Classifier) -> tuple[str, Reading] | None:

@@ -108,6 +108,8 @@ class _Clock:
         if not (readings := _readings(written)):
             return None
         first = self._first = self._first or readings
+        if "in full" in first and "in full" in readings:
+            return readings["in full"] - first["in full"]
         gaps = [at_s - first[way] for way, at_s in readings.items() if way in first]
         if "no year" in readings:
             gaps = [(gap + YEAR_S / 2) % YEAR_S - YEAR_S / 2 for gap in gaps]
@@ -116,8 +118,7 @@ class _Clock:
 
 def _readings(written: str) -> dict[str, float]:
     if (found := _AS_A_SPREADSHEET.match(written)) is None:
-        stamp = stamps.wall(written)
-        return {"no year": stamp.second - stamp.zone_s} if stamp else {}
+        return _as_stamped(written)
     one, other, year, hour, minute = map(int, found.groups()[:5])
     if found[7]:
         hour = hour % 12 + 12 * (found[7].upper() == "PM")
@@ -126,6 +127,16 @@ def _readings(written: str) -> dict[str, float]:
     for way, (month, day) in {"month first": (one, other), "day first": (other, one)}.items():
         with suppress(ValueError):
             readings[way] = date(2000 + year, month, day).toordinal() * DAY_S + of_the_day_s
+    return readings
+
+
+def _as_stamped(written: str) -> dict[str, float]:
+    if (stamp := stamps.wall(written)) is None:
+        return {}
+    readings = {"no year": stamp.second - stamp.zone_s}
+    with suppress(ValueError):
+        day = date.fromisoformat(written[: len("2026-05-04")]).toordinal()
+        readings["in full"] = day * DAY_S + stamp.second % DAY_S - stamp.zone_s
     return readings
 
 

@@ -1,13 +1,14 @@
 """Where an error was raised, by its traceback. Its own words may be any library's, or the script's.
 
-An *exchange* waits for the job's other ranks, or takes their data. A *call* goes over the network
-to a server, which may be on another of the job's hosts.
+An *exchange* waits for the job's other ranks, or takes their data. One of *objects* takes their
+word for a size too. A *call* goes over the network to a server, which may be on another of the
+job's hosts.
 """
 
 import re
 from typing import Literal
 
-Site = Literal["", "exchange", "call"]
+Site = Literal["", "exchange", "objects", "call"]
 
 _COLLECTIVE = (
     r"_*(?:all_?reduce|all_?gather|reduce_?scatter|all_?to_?all|(?:\w+_)?barrier|batch_isend_irecv"
@@ -18,11 +19,13 @@ _COLLECTIVE = (
 _WITHIN_AN_EXCHANGE = re.compile(
     rf'distributed_c10d\.py", line \d+, in (?:{_COLLECTIVE}|_*(?:broadcast|gather|scatter|reduce'
     r"|send|recv|tensor_to_object))"
-    r"|, in (?:_verify_param_shape_across_processes|_sync_params_and_buffers)\b"
+    r"|, in (?:_verify_param_shape_across_processes|_sync_params_and_buffers"
+    r"|_distributed_broadcast_coalesced)\b"
     r"|/(?:_functional_collectives|p2p_communication|mpi_ops)\.py"
     r"|/(?:_symmetric_memory|distributed/rpc|deep_ep|mpi4py|nvshmem|torchcomms)/"
     r'|"(?:src/)?mpi4py/'
 )
+_WITH_OBJECTS = re.compile(r'distributed_c10d\.py", line \d+, in \w+_object(?:_list)?\b')
 # The last frame of an exchange that is written in C, or that the script has wrapped.
 _LAST_OF_AN_EXCHANGE = re.compile(rf", in {_COLLECTIVE}\s*$")
 _SOURCE_OF_AN_EXCHANGE = re.compile(rf"\.(?:wait|{_COLLECTIVE})\(")
@@ -40,8 +43,8 @@ class Traceback:
         self._ends_in_an_exchange = self._awaits_source = False
 
     def frame(self, line: str) -> None:
-        if _WITHIN_AN_EXCHANGE.search(line):
-            self._within = "exchange"
+        if self._within != "objects" and _WITHIN_AN_EXCHANGE.search(line):
+            self._within = "objects" if _WITH_OBJECTS.search(line) else "exchange"
         elif not self._within and _WITHIN_A_CALL.search(line):
             self._within = "call"
         self._ends_in_an_exchange = bool(_LAST_OF_AN_EXCHANGE.search(line))
