@@ -15,6 +15,7 @@ from tests.analyze.outright import KINDS, Job
 from tests.analyze.test_collected import saved, shown
 from tests.analyze.test_innocents import BROKEN, NOBODY, SOUND, judged, logs, lost_a_peer, pointed
 from tests.analyze.wrapped import dies, waited
+from tests.open_bugs import open_bug
 
 LIBRARY = "/venv/lib/python3.12/site-packages"
 C10D = f"{LIBRARY}/torch/distributed/distributed_c10d.py"
@@ -237,7 +238,7 @@ def test_a_scripts_syntax_error_has_no_heading_and_is_no_tail(tmp_path):
     assert judged(tmp_path, files) == ("attributed", (BROKEN,))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+@open_bug("a lone log that is cut at a traceback looks whole")
 def test_a_lone_log_that_is_cut_at_a_second_traceback_convicts_nobody(tmp_path):
     files = a_hung_rank() | JOB
     files[f"{SOUND}/train.log"] = ends(*raised("KeyError: 'saved'", 2), at="09:10:50")
@@ -276,9 +277,7 @@ def test_a_host_with_no_log_may_have_been_lost_as_it_gave_up_on_a_hung_rank(tmp_
 
 # ---- a script's own wait, and data that came of another rank
 
-ALL_STEP = pytest.param(
-    range(4), marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-)
+ALL_STEP = pytest.param(range(4), marks=open_bug("one rank speaks for its host"))
 
 
 @pytest.mark.parametrize("stepping", [[0], ALL_STEP])
