@@ -67,3 +67,11 @@ def test_a_job_wide_cause_that_gets_no_verdict_is_late(monkeypatch, mode):
     monkeypatch.setattr(deadline, "_answers", lambda *_: set())
     monkeypatch.setattr(deadline, "DEADLINE_S", 2.0)
     assert late(fault("common_cause", "all", mode=mode), duration_s=5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the checker wants a second verdict")
+def test_a_broken_host_that_no_spare_can_replace_needs_no_second_verdict(monkeypatch):
+    monkeypatch.setattr(deadline, "DEADLINE_S", 2.0)
+    hang = fault("gpu_hang", "h3", on="verdict", of="gpu_fatal", delay_s=0.5)
+    job = {"spares": 0, "min_replicas": 4}
+    assert not late(fault("gpu_fatal", "h3"), hang, job=job, duration_s=14)
