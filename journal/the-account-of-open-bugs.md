@@ -28,7 +28,8 @@ and so are the dropped statements that a reading of the code confirmed.
 - The audit and the year's benchmark still date a host's later fatal lines. An undated one has an expected failure of the pool instead.
 - The promise of a minute keeps its exception for hosts that look sound, and the promises about undated lines and ambiguous verdicts keep theirs. Each exception is now a known issue too.
 - The limits on connections, the verifier's list of checks, and that a run never deletes another's checkpoints were not checked, and are not back in the manual.
-- The rows were written from the fixers' reports and the testers' scripts. Those scripts were not run again for this.
+- The rows were written from the fixers' reports and the testers' scripts. Only quorum2-7 was run again for this, and it passed with its control.
+  A case is marked fixed if its script was seen to pass, though for some the control was not run, or the code has changed since.
 
 ## On a GPU
 
