@@ -11,10 +11,14 @@ By a model that wrote none of the change.
 | `sit_out/shadows.py` may drop a shadow that is one step behind | Yes. It still needs every seated twin to have waited as long as before, and a declared section still spares it |
 | `check_few_repeats` allows one more pass | Yes, for the product as it is now: one pass, only in the step that calibrates a loop, and only for recipes with a `Counts` and no stream in `own=` |
 
-## Two scripts that 0.4.0 trained rightly, and that are now refused
+## Three scripts that 0.4.0 trained rightly, and that are now refused
 
 - **One that clamps each batch's gradient within `step.work`.** 0.4.0 refused it with one batch for each replica, and with more it added the earlier
   batches back before it looked. The refusal stays: the manual's rules forbid clipping before `reduce()`, and to let it pass would also let pass a clip
   after a share's last batch, which would then reach that batch alone.
 - **One that adds to all gradients by hand, while its optimizer clears only some.** That is the new refusal of writes to what an earlier step has left.
   `model.zero_grad()` mends it.
+- **One that counts tokens in `own=`, and has been resized to one replica.** The resize is accepted, and the next loop is refused, since no twin can
+  show that the `Counts` chooses no data there. To trust what the same lines showed in an earlier loop would let a cursor that begins in a later phase
+  skip samples unseen, which is worse than a stop that a rerun mends. It stays open, as
+  `test_a_job_that_only_keeps_a_tally_goes_on_to_a_later_loop_with_one_replica`.

@@ -99,3 +99,12 @@ def test_each_later_loop_of_a_resized_job_is_judged_anew(run, tmp_path, later, s
     phases = {note["phase"] for note in notes}
     assert (status, phases) == ((1, {0}) if later == "divided" else (0, {0, 1}))
     assert ("has been resized" in job.run.output) == (later == "divided") and is_each_once(notes)
+
+
+@pytest.mark.xfail(strict=True, reason="with no twin, nothing shows that a Counts chooses no data")
+def test_a_job_that_only_keeps_a_tally_goes_on_to_a_later_loop_with_one_replica(run, tmp_path):
+    job = Operated(run, tmp_path, "tally tally", 3, standby=0, text=SCRIPT)
+    job.do("resize", 1)
+    job.trains(2)
+    (tmp_path / "enough").touch()
+    assert job.run.wait() == 0 and is_each_once(read_notes(tmp_path))
