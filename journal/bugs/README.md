@@ -100,6 +100,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A failure to reach an address convicted its host](analyze/a-failure-to-reach-an-address.md)
 - [The rank that gathered a damaged object was named](analyze/a-gathered-object-that-was-damaged.md)
 - [A gauge's label was read as the kernel's line](analyze/a-gauges-label-quotes-the-driver.md)
+- [A host that was said to be gone was only a lead](analyze/a-host-that-was-said-to-be-gone.md)
 - [A journal with full dates lost its hosts' names](analyze/a-journal-with-full-dates.md)
 - [A kernel log's zone cannot be seen](analyze/a-kernel-logs-zone-cannot-be-seen.md)
 - [A kernel that gave up a wait convicted its host](analyze/a-kernel-that-gave-up-a-wait.md)
@@ -122,8 +123,10 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A run's name was taken for a host's](analyze/a-runs-name-was-taken-for-a-hosts.md)
 - [A second culprit that only waited](analyze/a-second-culprit-that-only-waited.md)
 - [A sound host was called broken for another host's Xid](analyze/a-shippers-name-on-every-row.md)
+- [A size that another rank sent named the host that ran out of memory](analyze/a-size-that-another-rank-sent.md)
 - [A node with a slow clock lost its logs in a shared folder](analyze/a-slow-clock-in-a-shared-folder.md)
 - [A sweep of one-host tasks is taken for one job (open)](analyze/a-sweep-of-one-host-tasks-was-merged.md)
+- [A syntax error looked like a log that `tail` had cut](analyze/a-syntax-error-looked-like-a-tail.md)
 - [A waiter is known by its times](analyze/a-waiter-is-known-by-its-times.md)
 - [A host that had yet to time out was named beside a dead one](analyze/a-waiter-that-had-yet-to-speak.md)
 - [A waiter was convicted by its wording](analyze/a-waiter-was-convicted-by-its-wording.md)
@@ -139,6 +142,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [An exit without a word was taken for a fault](analyze/an-exit-without-a-word-was-taken-for-a-fault.md)
 - [An export with its latest row first named nobody](analyze/an-export-with-its-latest-row-first.md)
 - ["Recover IMEX Domain" got sound hosts drained](analyze/an-imex-domains-recovery.md)
+- [An export's old rows were sorted last](analyze/an-old-run-was-sorted-last.md)
 - [One file server's return hid another's loss](analyze/another-file-servers-return.md)
 - [Another job's pod or node was blamed](analyze/another-jobs-pod-or-node.md)
 - [Another program's OOM kill convicted its host](analyze/another-programs-oom-kill.md)
@@ -156,6 +160,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [Nodes that share a log folder were dropped](analyze/nodes-that-share-a-log-dir-were-dropped.md)
 - [A host with no alibi was said not to be to blame](analyze/not-to-blame-with-no-alibi.md)
 - [One job's nodes were taken for an array's runs](analyze/one-jobs-nodes-were-taken-for-an-array.md)
+- [A script's own wait was named, beside a hung rank](analyze/one-rank-spoke-for-a-late-host.md)
 - [One report of another NCCL version named nobody](analyze/one-report-of-another-version.md)
 - [Ranks that moved between starts](analyze/ranks-that-moved-between-starts.md)
 - [RAS on the cut-off host blamed all the others](analyze/ras-asked-on-the-cut-off-host.md)
@@ -180,6 +185,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [An optimizer got back a group that its script had dropped](checkpoints/a-dropped-group-came-back.md)
 - [`start --fresh` resumed an unchanged script](checkpoints/a-fresh-start-resumed-an-unchanged-script.md)
 - [A job whose only loop was guarded exported its first weights](checkpoints/a-guarded-loop-exported-its-first-weights.md)
+- [A job with a higher total than its export's trained nothing](checkpoints/a-higher-total-after-an-export-trained-nothing.md)
 - [A rank that woke could void a lineage that had trained](checkpoints/a-late-void-lost-a-lineage.md)
 - [A lead that had sat out still led](checkpoints/a-lead-that-sat-out-still-led.md)
 - [A look that failed reported an empty folder](checkpoints/a-look-that-failed-found-nothing.md)
@@ -201,6 +207,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A rehearsal's command replaced a real file](checkpoints/a-rehearsals-command-replaced-a-file.md)
 - [A rerun failed at an epoch's mean loss if a scheduler stepped after it](checkpoints/a-rerun-failed-at-an-epochs-mean.md)
 - [A rerun on a full disk held no copy of its checkpoint](checkpoints/a-rerun-on-a-full-disk-held-no-copy.md)
+- [A full restart loaded a later export than the job had begun from](checkpoints/a-restart-loaded-a-later-export.md)
 - [After a restore, a job with an unmounted folder trained from step 0](checkpoints/a-restore-forgot-the-checkpoint.md)
 - [A rollback opened a phase that had ended](checkpoints/a-rollback-reopened-an-ended-phase.md)
 - [A rollback took a folder of late files for its checkpoint](checkpoints/a-rollback-took-late-files-for-a-checkpoint.md)
@@ -214,6 +221,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A write that closed its file failed](checkpoints/a-write-that-closed-its-file-failed.md)
 - [A write was dropped in silence](checkpoints/a-write-was-dropped-in-silence.md)
 - [A run that trained nothing claimed the folder](checkpoints/an-empty-loop-claimed-the-folder.md)
+- [A job that started from an export with another batch size skipped or repeated samples](checkpoints/an-export-forgot-its-batch-size.md)
 - [An export lacked what a checkpoint restores](checkpoints/an-export-lacked-what-a-checkpoint-restores.md)
 - [A job that started from an export skipped a batch](checkpoints/an-export-skipped-a-batch.md)
 - [An older ledger's default went on restarting a script](checkpoints/an-older-ledgers-restarts.md)
@@ -340,6 +348,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [Epochs were used again after a restored ledger had grown](ledger/epochs-after-a-partly-regrown-ledger.md)
 - [A host could not be evicted again after a restore](ledger/no-eviction-after-a-restore.md)
 - [No warning in a replacement's first moments](ledger/no-warning-for-a-new-life.md)
+- [One upgraded coordinator stopped the other two](ledger/one-upgraded-coordinator-stopped-the-rest.md)
 - [Recover asked only the first coordinator](ledger/recover-asked-only-the-first.md)
 - [`recover` on empty disks started the job again](ledger/recover-on-empty-disks-restarted-the-job.md)
 - [`recover` over an empty or damaged disk lost a record](ledger/recover-over-an-empty-disk.md)
@@ -381,6 +390,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A long hostlist did not fit a URL](operator/a-long-hostlist-did-not-fit-a-url.md)
 - [The webhook never heard that an incident of over a day was over](operator/a-long-incident-was-never-over.md)
 - [Every plain full restart called for attention](operator/a-needless-call-for-attention.md)
+- [The backup of a coordinator that had just caught up was called damaged](operator/a-new-disks-backup-was-called-damaged.md)
 - [A newcomer refused a member that its file lacked](operator/a-newcomer-refused-a-member.md)
 - [The page looped without drawing](operator/a-page-that-looped.md)
 - [A posted fatal record bore an old slot, and convicted nobody](operator/a-post-bore-an-old-slot.md)
@@ -626,6 +636,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 ## Simulator
 
 - [`sim merge` said "ok" with a machine's history missing](simulator/a-merge-passed-with-a-history-missing.md)
+- [One excuse turned off the checks of liveness, in silence](simulator/an-excuse-turned-off-the-checks-of-liveness.md)
 - [The checker said "ok" to a job that lay dead](simulator/the-checker-passed-a-dead-job.md)
 
 ## Store
@@ -685,6 +696,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [An average that was made by `p.clone()` hid from the seal](training/a-clone-hid-from-the-seal.md)
 - [An optimizer's closure computed only once](training/a-closure-computed-once.md)
 - [A compiled step crashed in firstfault's hooks](training/a-compiled-step-traced-our-hooks.md)
+- [A counter that only a dead branch used was refused at a restart](training/a-counter-in-a-dead-branch-was-refused.md)
 - [A curriculum's setting started a pass again](training/a-curriculum-started-a-pass-again.md)
 - [`torch.set_default_device` broke every job](training/a-default-device-broke-the-exchange.md)
 - [A division of 64-bit gradients was taken for clipping](training/a-division-in-64-bits-was-taken-for-clipping.md)
@@ -694,12 +706,14 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [An early stop by an attribute, a NumPy flag or an `Enum` was trained past](training/a-flag-of-another-kind-trains-on.md)
 - [A scheduler that was frozen, or counted in a tensor, was not restored](training/a-frozen-scheduler-was-not-found.md)
 - [A gradient that was set by hand replaced earlier batches](training/a-frozen-weights-gradient-was-not-watched.md)
+- [A generated loop lost a rank to a kill that nobody is known to have sent](training/a-generated-loop-lost-a-rank-to-an-unknown-kill.md)
 - [A generator that keeps a batch in hand loses it in a fault](training/a-generator-with-a-batch-in-hand.md)
 - [An order that was shuffled in place was lost in two more ways](training/a-global-list-was-shuffled-in-place.md)
 - [Passes that write gradients by address trained nothing](training/a-graphs-gradients-were-cut-loose.md)
 - [A slow name server held every twin as NCCL's group formed](training/a-group-waited-for-name-servers.md)
 - [A test of `job.step` skipped a phase's last lines](training/a-guard-skipped-a-phases-last-lines.md)
 - [A hang in Megatron's evaluation was named after 651 s](training/a-hang-in-megatrons-evaluation-was-not-named.md)
+- [A joiner judged its ranks' seeds otherwise than its twins](training/a-joiner-judged-its-ranks-seeds-otherwise.md)
 - [A process that joined at a loop's end read its warm-up's metrics](training/a-joiner-read-its-warm-ups-metrics.md)
 - [A kept `job.step` hides a raised total](training/a-kept-step-hides-a-raised-total.md)
 - [A rehearsal that ended late could destroy a newer real file](training/a-late-rehearsal-put-back-an-old-file.md)
@@ -719,6 +733,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A subclass of DataLoader was bypassed in training](training/a-loaders-own-iter-was-bypassed.md)
 - [`self.log(sync_dist=True)` after the optimizer's step was never synced](training/a-log-after-the-step-was-not-synced.md)
 - [With a logger that has no run id, a replacement forgot the best checkpoint](training/a-logger-with-no-id-split-the-best.md)
+- [A replica with no twin could not divide a conjugate gradient](training/a-lone-replica-could-not-divide-a-conjugate.md)
 - [A lone replica divided shared gradients twice](training/a-lone-replica-divided-twice.md)
 - [A lone replica got no second try after an epoch's end](training/a-lone-replica-got-no-second-try.md)
 - [A look at a stream's loader moved its saved place](training/a-look-at-a-loader-moved-its-state.md)
@@ -733,6 +748,8 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A process that missed a `break` does not run the lines after the loop](training/a-missed-break-ends-a-process.md)
 - [An early stop by a list or a `NamedTuple` was trained past](training/a-missed-break-on-a-list.md)
 - [Deleting an export's folder killed the deputy](training/a-moved-export-killed-the-deputy.md)
+- [A new lead began its average again](training/a-new-lead-began-its-average-again.md)
+- [A new lead could not pickle its module](training/a-new-lead-could-not-pickle-its-module.md)
 - [Killing rank 0 crashed each new lead in turn](training/a-new-lead-ran-half-a-callback.md)
 - [A later phase's scheduler got the last phase's count](training/a-new-scheduler-got-an-old-count.md)
 - [torchdata's `nodes.Loader` started again after a restart](training/a-nodes-loader-started-again.md)
@@ -766,6 +783,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A sampler that was read by the step's number was not refused](training/a-sampler-read-by-the-steps-number.md)
 - [A pause restarted a replica whose sampler drew from a tracked generator](training/a-sampler-taken-for-the-scripts-generator.md)
 - [Hand-written schedulers lost their numbers](training/a-schedulers-numbers-were-lost.md)
+- [A restart was refused for a score that is always set before it is used](training/a-score-that-is-set-before-it-is-used-was-refused.md)
 - [A model with a TorchScript part could not train](training/a-scripted-module-could-not-train.md)
 - [A search of the heap broke a data set's thread](training/a-search-of-the-heap-broke-a-thread.md)
 - [A second loop of `job.begin` trained nothing](training/a-second-begin-trained-nothing.md)
@@ -995,6 +1013,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [Four holes in fresh fixes to loaders and early stops](training/the-last-retest-of-loaders-and-flags.md)
 - [The next phase's opening lines were undone](training/the-next-phases-opening-was-undone.md)
 - [The same data is not refused beside a generator in `own=`](training/the-same-data-beside-a-generator.md)
+- [The narrower seal refused state that a load does renew](training/the-seal-refused-what-a-load-renews.md)
 - [Three ways to call a collective were not refused, and reached nobody](training/three-collectives-reached-nobody.md)
 - [A streamed data set started again under `examples/titan.py`](training/titans-stream-started-again.md)
 - [On GPUs, `Trainer` crashed before a language model's first step](training/tokens-were-gathered-from-the-cpu.md)
@@ -1007,6 +1026,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [Two loops with the same total were taken for one](training/two-loops-with-one-total.md)
 - [Two hosts that gave NaN agreed with each other](training/two-nan-hosts-agreed.md)
 - [Two streams shuffled alike](training/two-streams-shuffled-alike.md)
+- [Two transforms with generators of their own drew the same numbers](training/two-transforms-drew-the-same-numbers.md)
 - [A `_` that two loops shared led a new process to a later task](training/underscore-in-two-loops.md)
 - [A layer stayed frozen after a resume](training/unfreeze-lost-at-restart.md)
 - [Sums in no fixed order convicted sound hosts](training/unordered-sums-convicted-hosts.md)

@@ -125,3 +125,9 @@ for step in job.steps(1000):
     values = {"args": Namespace(patience=0), "sys": sys, "is_late": False}
     values["job"] = SimpleNamespace(step=0)
     assert ("worse" in steering.names_in(source, values=values)) == steers
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dict may change unseen")
+def test_so_does_one_that_a_setting_in_a_dict_rules_out():
+    source = LOOP.format("if config['patience']:\n        if worse > 3: job.stop()")
+    assert "worse" not in steering.names_in(source, values={"config": {"patience": 0}})
