@@ -22,3 +22,5 @@ By a model that wrote none of the change.
 
 **What the checker still gets wrong.** In some 230 drawn runs of planned work and faults, `deadline` twice wanted a verdict on a second fault of a host that
 was already named and set aside, while the job had no spare. That fails a sound run, and passes no bad one.
+
+The reader's own change to `liveness.py` was then read by the model that had written the checker. It only adds violations and lines of `not checked`.

@@ -71,3 +71,8 @@ The smaller ones:
 - Two tests of `tests/pytorch/test_planned_work.py` failed once on overloaded cores. One lost its run's folder, probably to another process. The other may name a checkpoint that is then pruned.
 - A test of the page assumes that c0 is up, and the judge of generated loops is wrong on seed 910039.
 - The open cases of `tests/bugs` are not strict, since some are races.
+
+## A second reading
+
+A model that wrote none of these tests read `tests/open_bugs.py`. Its mark is strict, applies only from the line that asks for the right outcome, and takes only an
+`AssertionError`. So each former pin still fails on its earlier assertions. That model did not read each converted test.

@@ -452,6 +452,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A stopped job whose total was raised cut its rate twice](operator/stop-and-extend-decays-twice.md)
 - [The batch script died of an early warning](operator/the-batch-script-died-of-an-early-warning.md)
 - [The batch script started its job too soon](operator/the-batch-script-started-too-soon.md)
+- [The Kubernetes controller would have filled the ledger with refusals](operator/the-controller-filled-the-ledger-with-refusals.md)
 - [The first 401 ended a command](operator/the-first-401-ended-a-command.md)
 - [Setting Slurm's first node down ends the whole job](operator/the-first-node-set-down.md)
 - [Unheard time was charged as lost](operator/unheard-time-was-charged-as-lost.md)

@@ -6,6 +6,7 @@ import sys
 import time
 from datetime import UTC, datetime
 from pathlib import Path
+from typing import NamedTuple
 
 import structlog
 
@@ -24,15 +25,23 @@ from firstfault.wire.peers import Address
 ACTOR = "kubernetes"
 LOOK_EVERY_S = 1.0
 LEAST_GAP_S = 0.1
+MAX_REFUSED_WAIT_S = 30.0
 _PASSING: tuple[type[Exception], ...] = (*FAILURES, Rejected, Unreachable)
 
 _log = structlog.get_logger()
+
+
+class _Refusal(NamedTuple):
+    why: str
+    first_s: float
+    again_s: float
 
 
 class Controller:
     def __init__(self, settings: Settings, owner: str, api: Api, client: Client) -> None:
         self._settings, self._owner, self._api, self._client = settings, owner, api, client
         self._hosted: dict[str, str] = {}
+        self._refused: dict[str, _Refusal] = {}  # by request
         self.latest: Picture | None = None
 
     def look(self) -> set[str]:
@@ -43,7 +52,10 @@ class Controller:
             self.latest = None
             return {line.strip() for line in why(error).splitlines()}
         self._hosted = self.latest.hosting
-        return set(filter(None, map(self._make, policy.changes(self.latest))))
+        changes = list(policy.changes(self.latest))
+        wanted = {repr(each) for each in changes if isinstance(each, Ask)}
+        self._refused = {key: each for key, each in self._refused.items() if key in wanted}
+        return set(filter(None, map(self._make, changes)))
 
     def _picture(self) -> Picture:
         """Nothing is done on half a picture, or on an old one."""
@@ -71,9 +83,7 @@ class Controller:
                 case Wait():
                     return change.why
                 case Ask():
-                    _log.info(
-                        self._client.act(change.verb, actor=ACTOR, **change.fields).entry.text
-                    )
+                    return self._ask(change)
                 case Patch():
                     self._api.patch(change)
                     _log.info(
@@ -85,6 +95,22 @@ class Controller:
         except _PASSING as error:
             what = f"`{change.verb}`" if isinstance(change, Ask) else "a change in Kubernetes"
             return f"{what} was refused: {why(error)}"
+        return ""
+
+    def _ask(self, ask: Ask) -> str:
+        """Each refusal is a record in the ledger, so a refused request is repeated ever less."""
+        now_s, last = time.monotonic(), self._refused.get(repr(ask))
+        if last and now_s < last.again_s:
+            return last.why
+        try:
+            _log.info(self._client.act(ask.verb, actor=ACTOR, **ask.fields).entry.text)
+        except Rejected as error:
+            first_s = last.first_s if last else now_s
+            wait_s = min((now_s - first_s) / 4, MAX_REFUSED_WAIT_S)
+            refusal = _Refusal(f"`{ask.verb}` was refused: {why(error)}", first_s, now_s + wait_s)
+            self._refused[repr(ask)] = refusal
+            return refusal.why
+        self._refused.pop(repr(ask), None)
         return ""
 
 
