@@ -121,14 +121,16 @@ def test_a_deciding_process_that_is_behind_gets_each_hosts_latest_word_and_every
 
     async def scenario():
         async with running() as site:
-            fault, began_s = batch(lane="urgent", role="hardware"), time.monotonic()
-            for beat in beats:  # all in one turn of the loop, so that the other end reads nothing
+            faults = [batch(n, lane="urgent", role="hardware") for n in range(1, len(beats) + 1)]
+            began_s = time.monotonic()
+            # All in one turn of the loop, so that the other end reads nothing.
+            for beat, fault in zip(beats, faults, strict=True):
                 site.front._on_host("h0", beat)
                 site.front._on_host("h1", fault)
             await until(lambda: site.fronts.read_to_s - IDLE_ROUND_S > began_s)
             heard = [message for host, message in site.taken if host == "h0"]
             assert heard[-1] == beats[-1] and len(heard) < len(beats) / 4
-            assert site.taken.count(("h1", fault)) == len(beats)
+            assert [message for host, message in site.taken if host == "h1"] == faults
 
     uvloop.run(scenario())
 
