@@ -193,7 +193,7 @@ def test_a_rank_that_polls_a_hung_device_is_named(request):
     edit_positions(scene, scene.report(2, enqueued=2), {"polls": True})
     scene.others_wait_on_rank_2()
     verdict = scene.verdict()
-    assert verdict.hosts or [each.host for each in verdict.leads] == ["h2"]
+    assert list(verdict.hosts or (each.host for each in verdict.leads)) == ["h2"]
     the_rest_is_an_open_bug(request, "it may poll for a file")
     assert verdict.hosts == ("h2",)
 

@@ -131,3 +131,17 @@ for step in job.steps(1000):
 def test_so_does_one_that_a_setting_in_a_dict_rules_out():
     source = LOOP.format("if config['patience']:\n        if worse > 3: job.stop()")
     assert "worse" not in steering.names_in(source, values={"config": {"patience": 0}})
+
+
+class _ByKey(dict):
+    __getattr__ = dict.__getitem__
+
+
+@pytest.mark.parametrize(
+    "args",
+    [_ByKey(limits=1), Namespace(limits=torch.ones(2))],
+    ids=["a missing attribute raises KeyError", "no truth value"],
+)
+def test_a_condition_that_cannot_be_worked_out_keeps_its_branch(args):
+    source = "if args.limits:\n    job.stop(waited)"
+    assert "waited" in steering.names_in(source, values={"args": args})

@@ -201,7 +201,8 @@ def test_a_process_that_joins_between_two_loops_with_other_numbers_does_not_coun
     next_loop(job)
     counted = job.train()
     assert not job.losers
-    assert job.failed or (counted == {0: 1.0, 1: 1.5} and job.memory.unverified)
+    assert (counted, job.failed) in (({0: 1.0, 1: 1.5}, set()), ({0: 1.0}, {1}))
+    assert job.failed or job.memory.unverified
     the_rest_is_an_open_bug(request, "the new loop may read by replica")
     assert (counted, job.failed) == ({0: 1.0}, {1})
 
@@ -212,7 +213,7 @@ def test_nor_does_one_in_an_unverified_loop(request):
     job.new, job.compute = {1}, lambda by, *_: 1 + by**2 / 4
     counted = job.train()
     assert job.memory.unverified and not job.losers and outcomes(job) == {}
-    assert job.failed or counted == {0: 1.0, 1: 1.25, 2: 2.0}
+    assert (counted, job.failed) in (({0: 1.0, 1: 1.25, 2: 2.0}, set()), ({0: 1.0, 2: 2.0}, {1}))
     the_rest_is_an_open_bug(request, "nothing compares it with the process that it replaces")
     assert (counted, job.failed) == ({0: 1.0, 2: 2.0}, {1})
 

@@ -148,7 +148,8 @@ def test_a_wrong_gradient_is_replaced_and_only_its_replica_loses(
     )
     counted = job.train()
     if error == 10 and lasts and not calibrates:
-        assert job.losers or "replica 1 stands out" in job.memory.unverified
+        assert counted[1] in (error, 1.0)
+        assert job.losers == {1} or "replica 1 stands out" in job.memory.unverified
         the_rest_is_an_open_bug(request, "one replica could have it by design")
     assert counted == sound(replicas)
     assert (job.losers, job.memory.is_verified) == ({1}, True)

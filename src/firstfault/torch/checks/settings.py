@@ -28,8 +28,8 @@ def drop_dead_branches(tree: ast.AST, values: Mapping[str, Any]) -> None:
         )
         changing.update(name for name in _bound_in(function) if "." in name)
     for node in ast.walk(tree):
-        if isinstance(node, ast.If) and _is_settled(node.test, changing, values):
-            with suppress(AttributeError, TypeError):
+        with suppress(Exception):  # the script's own objects may raise anything: both branches stay
+            if isinstance(node, ast.If) and _is_settled(node.test, changing, values):
                 test = compile(ast.Expression(node.test), "<a setting>", "eval")
                 (node.orelse if eval(test, dict(values)) else node.body).clear()
 
