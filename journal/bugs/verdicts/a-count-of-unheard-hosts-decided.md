@@ -21,3 +21,6 @@ as they were.
 **What failed.** Asking for relays whenever hosts are unheard. With 200 of 204 hosts 30 s behind, each relay made
 a report that joined the backlog, and a hang had no verdict in 60 s (`tests/virtual/test_large_jobs.py`). So when
 most hosts are unheard, those that answer are only probed. A hang on one of those is still not named.
+
+**On real processes.** limits-1 failed once at a load of 80 on eight cores, in which the job took three steps, and then passed with a plan 80 s after the death. That load is the
+likely cause, and was not proved to be. With about four cores to itself it named the host in 3.4 s and planned after 50.3 s. limits-2, 3, 5 and 7 and crowd-6 then passed too, once each.
