@@ -836,6 +836,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A stand-in for a random sampler lost writes, and missed a lazy `BatchSampler`](training/a-wrapper-took-a-samplers-place.md)
 - [A writer's error got a sound script refused after a restart](training/a-wrong-record-ended-the-job.md)
 - [A sum that was known to be wrong was applied](training/a-wrong-sum-was-applied.md)
+- [A zombie can remove a later lineage's records of collectives, and those records are pickles](training/a-zombie-removes-a-later-lineages-meetings.md)
 - [Totals that were added up fell short](training/added-totals-fell-short.md)
 - [`on_after_backward` saw one replica's gradient](training/after-backward-saw-one-gradient.md)
 - [A variable that was set in every step was refused after a restart](training/alternating-heads-refused.md)
