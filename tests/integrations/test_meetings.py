@@ -7,6 +7,7 @@ import pytest
 
 pytest.importorskip("torch")
 
+from firstfault.integrations.meeting_files import MeetingFiles
 from firstfault.integrations.meetings import Meetings, Place, alone
 from firstfault.torch import RefusalError
 
@@ -30,7 +31,8 @@ class Roll:
 
 
 def replica(tmp_path, own, lost=()):
-    meetings = Meetings(Roll(own, lost), lambda: own == Roll.lead, tmp_path / "lineage")
+    files = MeetingFiles(tmp_path / "1-0-0", lambda: None)
+    meetings = Meetings(Roll(own, lost), lambda: own == Roll.lead, files)
     meetings.begin_training()
     meetings.place = lambda: Place("hook", 0)
     return meetings

@@ -8,20 +8,17 @@ process that runs a hook late, as a replacement does, reads the record and is aw
 each hook's latest two rounds of records are kept.
 """
 
-import os
-import pickle
-import secrets
-import shutil
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from functools import partial
-from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
 import xxhash
 
+from firstfault.integrations.earlier import remove_earlier
+from firstfault.integrations.meeting_files import MeetingFiles
 from firstfault.torch import RefusalError
 from firstfault.torch.loop.roll import Roll
 
@@ -49,12 +46,12 @@ def alone() -> Iterator[None]:
 
 
 class Meetings:
-    def __init__(self, roll: Roll, leads: Callable[[], bool], folder: Path) -> None:
-        self._roll, self._leads, self._folder = roll, leads, folder
+    def __init__(self, roll: Roll, leads: Callable[[], bool], files: MeetingFiles) -> None:
+        self._roll, self._leads, self._files = roll, leads, files
         self.place: Callable[[], Place | None] = lambda: BEFORE  # None within a pass
-        self._has_begun = self._has_left = False
+        self._has_begun = self._has_left = self._has_met = False
         self._rounds: defaultdict[str, dict[int, list[str]]] = defaultdict(dict)  # records' names
-        for left in folder.glob(f"at.{roll.own}.*"):  # by the process that this one replaces
+        for left in files.folder.glob(f"at.{roll.own}.*"):  # by the process that this one replaces
             left.unlink(missing_ok=True)
 
     # What a script asks for.
@@ -79,17 +76,20 @@ class Meetings:
 
     def begin_training(self) -> None:
         if not self._has_begun and self._roll.own in self._roll.members:
-            self._folder.mkdir(parents=True, exist_ok=True)
-            (self._folder / _BEGUN).touch()
-            for earlier in set(self._folder.parent.iterdir()) - {self._folder}:
-                shutil.rmtree(earlier, ignore_errors=True)
+            remove_earlier(self._files.folder)
+            (self._files.folder / _BEGUN).touch()
         self._has_begun = True
+
+    def keep_readable(self) -> None:
+        """At each step."""
+        if self._has_met and self._leads():
+            self._files.renew(lambda name: "_" in name and not name.startswith("at."))
 
     def leave(self) -> None:
         """This process has failed, so none is to wait for it while it tidies up."""
         self._has_left = True
         with suppress(OSError):
-            self._put(self._folder / f"at.{self._roll.own}.its-end", [])
+            self._files.put(f"at.{self._roll.own}.its-end", [])
 
     def count_afresh(self) -> None:
         """This process is about to run again some hooks that it has run."""
@@ -114,11 +114,11 @@ class Meetings:
         """All that were given. None if this process is alone, or is late and finds no record."""
         if self._is_alone:
             return None
-        roll, name = self._roll, self._next_name(place)
+        roll, name, self._has_met = self._roll, self._next_name(place), True
         members, lead = roll.members, roll.lead
-        own = self._folder / f"at.{roll.own}.{name}"
+        own = f"at.{roll.own}.{name}"
         if is_awaited := roll.own in members:
-            self._put(own, own_values)
+            self._files.put(own, own_values)
         try:
             for replica in _lead_first(members, lead):
                 if replica == roll.own:
@@ -130,14 +130,14 @@ class Meetings:
             return self._latest(name)
         finally:
             if is_awaited:
-                own.unlink(missing_ok=True)
+                self._files.remove(own)
 
     def _next_name(self, place: Place) -> str:
         rounds = self._rounds[place.hook]
         names = rounds.setdefault(place.number, [])
         for old in sorted(rounds)[:-2] if self._roll.own in self._roll.members else ():
             for name in rounds.pop(old):
-                (self._folder / name).unlink(missing_ok=True)
+                self._files.remove(name)
         hook = xxhash.xxh3_64_hexdigest(place.hook.encode())
         names.append(f"{hook}_{len(names)}_{place.number}")
         return names[-1]
@@ -145,28 +145,25 @@ class Meetings:
     def _collect(self, name: str, members: list[int]) -> None:
         roll, values = self._roll, []
         for replica in members:
-            theirs = self._folder / f"at.{replica}.{name}"
+            theirs = f"at.{replica}.{name}"
             if replica != roll.own:
                 roll.wait(replica, partial(self._is_over, name, replica, theirs), roll.patience_s)
             with suppress(FileNotFoundError):
-                values += pickle.loads(theirs.read_bytes())
+                values += self._files.read(theirs)
         if not self._is_overtaken(name):
-            self._put(draft := self._folder / secrets.token_hex(8), values)
-            with suppress(FileExistsError, FileNotFoundError):
-                (self._folder / name).hardlink_to(draft)
-            draft.unlink(missing_ok=True)
+            self._files.put_first(name, values)
 
-    def _is_over(self, name: str, replica: int, awaited: Path | None = None) -> bool:
+    def _is_over(self, name: str, replica: int, awaited: str | None = None) -> bool:
         """Also if that twin waits at another meeting, as it may if their lines differ."""
-        files = self._files()
-        if name in files or (awaited and awaited.name in files):
+        files = self._files.names()
+        if name in files or awaited in files:
             return True
         at = (each.split(".")[2] for each in files if each.startswith(f"at.{replica}."))
         is_elsewhere = any(other != name and other not in files for other in at)
         return is_elsewhere or (_BEGUN in files and not self._has_begun)
 
     def _is_recorded(self, name: str) -> bool:
-        return name in self._files()
+        return name in self._files.names()
 
     def _is_overtaken(self, name: str) -> bool:
         return max(self._numbers_like(name), default=-1) > int(name.rpartition("_")[2])
@@ -176,24 +173,12 @@ class Meetings:
         stem = name.rpartition("_")[0]
         for each in name, *(f"{stem}_{n}" for n in sorted(self._numbers_like(name), reverse=True)):
             with suppress(FileNotFoundError):
-                return list(pickle.loads((self._folder / each).read_bytes()))
+                return self._files.read(each)
         return None
 
     def _numbers_like(self, name: str) -> list[int]:
-        parts = (each.rpartition("_") for each in self._files())
+        parts = (each.rpartition("_") for each in self._files.names())
         return [int(number) for stem, _, number in parts if stem == name.rpartition("_")[0]]
-
-    def _files(self) -> set[str]:
-        """A listing is fresh on a network's storage too, where a look at one name may not be."""
-        try:
-            return set(os.listdir(self._folder))
-        except FileNotFoundError:
-            return set()
-
-    def _put(self, path: Path, value: Any) -> None:
-        self._folder.mkdir(parents=True, exist_ok=True)
-        (draft := path.with_name(secrets.token_hex(8))).write_bytes(pickle.dumps(value))
-        draft.replace(path)
 
 
 def _lead_first(replicas: Iterable[int], lead: int) -> list[int]:
