@@ -50,6 +50,7 @@ class StoreDisk:
         self._trouble, self._tried_at_s = "", 0.0
         self._is_noting = False
         store.has_reserve_for = segments.has_reserve_for
+        store.hear_clock, store.gaps.read_clock = segments.clock.hear, segments.clock.read
         self._note_size()
         self._expire()
         self._sweep_later()

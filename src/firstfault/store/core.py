@@ -28,6 +28,7 @@ from firstfault.store.messages import (
     Have,
     Listing,
     LoadPage,
+    Reading,
     Store,
     StoreMessage,
     WantListing,
@@ -58,6 +59,7 @@ class EvidenceStore:
         self.serving = self._has_given_up = False
         self.full = False  # agents' new batches are refused; what peers hold is still fetched
         self.has_reserve_for: Callable[[str], bool] = lambda host: False  # though it is full
+        self.hear_clock: Callable[[str, Reading], None] = lambda peer, reading: None
         self.stored_events = 0  # since this start
         self.deferred_batches = 0  # dropped unacknowledged
         self.gaps = GapFiller(lane, peers, held)
@@ -174,6 +176,8 @@ class EvidenceStore:
 
     def on_message(self, peer: str, message: StoreMessage, now: Now) -> list[Effect]:
         self._now_s = now.mono_s
+        if isinstance(message, Have | FetchPage | Fill) and message.clock:
+            self.hear_clock(peer, message.clock)
         match message:
             case _ if not self.heeds(peer, message):
                 return []
@@ -195,7 +199,8 @@ class EvidenceStore:
     ) -> list[Effect]:
         fetch = load.fetch
         found = tuple(filter(Holdings(fetch.wanted).covers, batches) if fetch.wanted else batches)
-        fill = Fill(self.lane, fetch.began_s, fetch.page, older, found, self.lives)
+        clock = self.gaps.read_clock()
+        fill = Fill(self.lane, fetch.began_s, fetch.page, older, found, self.lives, clock)
         return [Send(load.peer, fill)]
 
     def tick(self, now: Now) -> list[Effect]:

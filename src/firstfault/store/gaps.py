@@ -9,6 +9,7 @@ Each post from a monitor is a stream, so there can be millions. No routine messa
 an offer has the streams that grew last and a part of the rest, which moves on each time.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from math import inf
 
@@ -17,7 +18,7 @@ from firstfault.evidence.batch import Batch
 from firstfault.evidence.events import Lane
 from firstfault.store.expired import Expired
 from firstfault.store.holdings import Holdings, Inventory
-from firstfault.store.messages import FetchPage, Fill, Have
+from firstfault.store.messages import FetchPage, Fill, Have, Reading
 from firstfault.wire.lives import Lives
 
 OFFER_GAP_S = 1.0
@@ -44,6 +45,7 @@ class _Pass:
 class GapFiller:
     def __init__(self, lane: Lane, peers: tuple[str, ...], held: Holdings) -> None:
         self._expired = Expired(held)
+        self.read_clock: Callable[[], Reading | None] = lambda: None
         self._put_off: dict[str, Holdings] = {}  # what each peer offered during a pass
         self._swept: dict[str, int] = {}  # how far each peer's offers have got through the streams
         self.missing = 0  # events that a peer is known to hold, and this store does not
@@ -169,7 +171,8 @@ class GapFiller:
             self._swept[peer] = start + MAX_LISTED_STREAMS
         else:
             self._offered_s[peer] = now_s
-        return [Send(peer, Have(self._lane, self._held.sample(start, MAX_LISTED_STREAMS), lives))]
+        sample = self._held.sample(start, MAX_LISTED_STREAMS)
+        return [Send(peer, Have(self._lane, sample, lives, self.read_clock()))]
 
     def _fetch_due(self, now_s: float) -> list[Send]:
         sends = []
@@ -187,7 +190,7 @@ class GapFiller:
         if wanted and not current.at_end and current.tries < MAX_TRIES:
             current.tries, current.due_s = current.tries + 1, now_s + RETRY_S
             listed = wanted.inventory() if len(wanted) <= 2 * MAX_LISTED_STREAMS else None
-            return FetchPage(self._lane, current.began_s, current.page, listed)
+            return FetchPage(self._lane, current.began_s, current.page, listed, self.read_clock())
         if wanted and current.at_end:
             self._exhausted[peer], self.missing = current.inventory, 0
         del self._passes[peer]

@@ -7,12 +7,20 @@ from firstfault.evidence.events import Event, Lane
 from firstfault.store.holdings import Inventory
 
 
+class Reading(Struct, frozen=True, array_like=True, gc=False):
+    """For how long a folder of evidence has been in use. See `store.clock`."""
+
+    folder: int  # random
+    run_s: float
+
+
 class Have(Struct, frozen=True, array_like=True, gc=False, tag="have"):
     """What the sender has synced in a lane: all of it, or with very many streams, a part."""
 
     lane: Lane
     inventory: Inventory
     lives: dict[str, int] = {}  # as in `Fill`
+    clock: Reading | None = None  # its sender's
 
 
 class FetchPage(Struct, frozen=True, array_like=True, gc=False, tag="fetch"):
@@ -22,6 +30,7 @@ class FetchPage(Struct, frozen=True, array_like=True, gc=False, tag="fetch"):
     began_s: float  # names the pass over the pages, so that a late answer to another is known
     page: int | None  # None for the newest
     wanted: Inventory | None  # None for the whole page, when the list would be long
+    clock: Reading | None = None  # its sender's
 
 
 class Fill(Struct, frozen=True, array_like=True, gc=False, tag="fill"):
@@ -31,6 +40,7 @@ class Fill(Struct, frozen=True, array_like=True, gc=False, tag="fill"):
     older: int | None  # the page to ask for next; None after the oldest
     batches: tuple[Batch, ...]
     lives: dict[str, int] = {}  # as its sender knows them, so its own among them
+    clock: Reading | None = None  # its sender's
 
 
 class Enquiry(Struct, frozen=True, array_like=True, gc=False, tag="enquiry"):

@@ -5,8 +5,8 @@ It is deleted only when its last write is older than the retention time. A folde
 `full`, and is then given only what peers hold, and for a while the batches of hosts that did not
 fill it. Past the headroom for that, writes fail.
 
-No wall clock is trusted, so a segment ages only while its coordinator runs. The ages are saved
-now and then, and whatever a start finds no age for counts as new.
+No wall clock is trusted, so a segment ages only while its coordinator runs, or a peer is shown to
+have. The ages are saved now and then, and whatever a start finds no age for counts as new.
 
 No place in a segment is written twice, since a reader may have seen the first write. So a start,
 and a failed sync, are each followed by a new segment, but only once the failed write is undone.
@@ -19,12 +19,14 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from math import inf
 from pathlib import Path
 
 import msgspec
 import structlog
 
 from firstfault.evidence.batch import Batch
+from firstfault.store.clock import Mark, RunningClock
 from firstfault.store.disk import REAL_DISK, Disk, make_folder
 from firstfault.store.extent import Extent
 from firstfault.store.holdings import Holdings
@@ -95,6 +97,7 @@ class _Segment:
     written_s: float  # on the monotonic clock, so that a step of the wall clock deletes nothing
     groups: int = 0  # good records, once it has been recovered
     hardware: set[str] = field(default_factory=set)  # likewise, the hosts with such lines in it
+    after_mark_s: float = inf  # how long after the ages were last saved it was written
 
     def add(self, group: Sequence[Batch]) -> None:
         self.groups += 1
@@ -116,12 +119,16 @@ class Segments:
         self.folder, self.limit_bytes = folder, limit_bytes
         self._segment_bytes, self.keep_s, self._disk = segment_bytes, keep_s, disk
         self._segments: dict[int, _Segment] = {}  # oldest first
-        ages, self._saved_s = self._read_ages(), time.monotonic()
+        (ages, mark), self._saved_s = self._read_ages(), time.monotonic()
+        self.clock = RunningClock(mark)
         for number in segment_numbers(folder):
-            size_bytes = segment_path(folder, number).stat().st_size
+            stat = segment_path(folder, number).stat()
+            segment = self._segments[number] = _Segment(stat.st_size, self._saved_s)
             aged_bytes, age_s = ages.get(number, (0, 0.0))
-            age_s = age_s if aged_bytes == size_bytes else 0.0
-            self._segments[number] = _Segment(size_bytes, self._saved_s - age_s)
+            if aged_bytes == stat.st_size:
+                segment.written_s, segment.after_mark_s = self._saved_s - age_s, 0.0
+            elif mark and stat.st_mtime > mark.wall_s - 1:  # or the wall clock has stepped back
+                segment.after_mark_s = max(0.0, stat.st_mtime - mark.wall_s)
         self.size_bytes = sum(segment.size_bytes for segment in self._segments.values())
         self.dropped_unread: Path | None = None  # so its store still believes that it holds those
         self._by_host, self._by_all = Counter[str](), 0  # bytes, once it has been recovered
@@ -229,7 +236,7 @@ class Segments:
         self._note_size()
         segment = self._segments[self._number]
         segment.add(batches)
-        segment.written_s = time.monotonic()
+        segment.written_s, segment.after_mark_s = time.monotonic(), inf
 
     def try_a_write(self) -> None:
         """Raises OSError if the disk would not take a batch. It stores nothing."""
@@ -248,6 +255,10 @@ class Segments:
         """
         number = self._number if number is None else number
         older = max((each for each in self._segments if each < number), default=None)
+        segment = self._segments.get(number)
+        is_from_before = segment is not None and self.clock.away_s > segment.after_mark_s
+        if segment and is_from_before and self._age_s(segment, time.monotonic()) >= self.keep_s:
+            return [], older  # it is about to be deleted, and the peer would keep it afresh
         try:
             return [batch for group in self._groups(number) for batch in decode_group(group)], older
         except LostEvidence:
@@ -265,10 +276,10 @@ class Segments:
         with suppress(OSError):  # a full disk is freed only by what follows
             if self._file.size_bytes and now_s - self._opened_s > often_s:
                 self._open(self._number + 1)
-            if now_s - self._saved_s > min(often_s, SAVE_AGES_S):
+            if now_s - self._saved_s > min(often_s, SAVE_AGES_S) or self.clock.has_news:
                 self._save_ages(now_s)
         number, segment = next(iter(self._segments.items()))
-        if number == self._number or now_s - segment.written_s < self.keep_s:
+        if number == self._number or self._age_s(segment, now_s) < self.keep_s:
             return None
         path, held = segment_path(self.folder, number), Holdings()
         try:
@@ -286,18 +297,25 @@ class Segments:
             _log.warning("an expired file cannot be deleted", file=str(path), error=str(error))
         return held
 
-    def _read_ages(self) -> _Ages:
+    def _age_s(self, segment: _Segment, now_s: float) -> float:
+        return now_s - segment.written_s + max(0.0, self.clock.away_s - segment.after_mark_s)
+
+    def _read_ages(self) -> tuple[_Ages, Mark | None]:
+        """The file of an earlier release has no mark."""
         try:
-            (body,) = read_records(self.folder / AGES_FILE, AGES_KIND)
-            return msgspec.msgpack.decode(body, type=_Ages)
+            body, *marks = read_records(self.folder / AGES_FILE, AGES_KIND)
+            mark = msgspec.msgpack.decode(marks[0], type=Mark) if marks else None
+            return msgspec.msgpack.decode(body, type=_Ages), mark
         except (OSError, ValueError, msgspec.DecodeError):
-            return {}
+            return {}, None
 
     def _save_ages(self, now_s: float) -> None:
         self._saved_s = now_s
         kept = (each for each in self._segments.items() if each[1].size_bytes)
-        if ages := {number: (each.size_bytes, now_s - each.written_s) for number, each in kept}:
-            write_records(self.folder / AGES_FILE, AGES_KIND, [msgspec.msgpack.encode(ages)])
+        mark = self.clock.mark()
+        if ages := {number: (each.size_bytes, self._age_s(each, now_s)) for number, each in kept}:
+            bodies = [msgspec.msgpack.encode(each) for each in (ages, mark)]
+            write_records(self.folder / AGES_FILE, AGES_KIND, bodies)
         else:
             (self.folder / AGES_FILE).unlink(missing_ok=True)
 
