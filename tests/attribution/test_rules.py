@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from firstfault import records
 from firstfault.attribution import bundle as bundles
+from firstfault.attribution import verifier
 from firstfault.attribution.bundle import Ruled
 from firstfault.attribution.case import Case
 from firstfault.attribution.rules import attribute, examine
@@ -634,6 +635,22 @@ def test_a_suspended_rank_needs_no_twin_that_got_further(scene, suspended, named
     )
     verdict = scene.verdict()
     assert (verdict.hosts if verdict else ()) == named
+
+
+@pytest.mark.parametrize(
+    ("suspended", "version", "named"), [((0,), 10, ("h0",)), ((0, 1), 10, ()), ((0,), 9, ())]
+)
+def test_nor_does_one_that_is_suspended_as_it_loads(scene, suspended, version, named):
+    scene.job = replace(scene.job, elastic=True)
+    scene.view = View(number=1, regroup=1, healing=(0,), under_way=True)
+    for rank in suspended:
+        scene.report(rank, view=1, state="loading", step=0, enqueued=0, suspended=True)
+    for rank in range(2, 6):
+        scene.report(rank, view=1, still_s=0.1)
+    verdict = scene.verdict(rules_version=version, moving=True)
+    assert (verdict.hosts if verdict else ()) == named
+    bundle = scene.bundle(rules_version=version, moving=True)
+    assert not (verdict and list(verifier.objections(verdict, bundle)))
 
 
 def test_a_lone_sigterm_is_not_held_against_its_host(scene):

@@ -32,7 +32,7 @@ def test_the_switch_is_named_and_the_spare_under_it_is_probed():
     verdict = scene.verdict()
     assert (verdict.switches, verdict.hosts, verdict.claim) == (("b",), ("h2", "h3"), "origin")
     assert not list(verifier.objections(verdict, scene.bundle()))
-    assert "s0" in examine(dark().bundle()).needs.witnesses
+    assert examine(dark().bundle()).needs.neighbours == [{"s0"}]
 
 
 @pytest.mark.parametrize("result", ["answered", "refused"])

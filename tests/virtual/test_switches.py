@@ -38,6 +38,13 @@ def test_none_is_named_while_an_idle_spare_under_it_answers():
     assert verdicts[1:] == [([], ["spare0", "spare1"])]
 
 
+def test_nor_if_that_spare_was_added_later():
+    dead = fault("host_crash", "spare0", "spare1", on="recovered", of="gpu_fatal")
+    job = {"hosts_per_rack": 3, "spares": 2, "spare_arrivals": [{"at_s": 1.5, "count": 1}]}
+    verdicts, _ = named(fault("gpu_fatal", "h0"), dead, job=job, duration_s=20)
+    assert verdicts[1:] == [([], ["spare0", "spare1"])]
+
+
 def test_nor_for_hosts_of_two_racks():
     assert named(fault("host_crash", "h5", "h6"))[0] == [([], ["h5", "h6"])]
 

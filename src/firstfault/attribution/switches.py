@@ -7,7 +7,7 @@ But if they left in the same way and the same second, all have some wider cause,
 """
 
 from collections.abc import Collection, Iterator, Sequence
-from itertools import islice, product
+from itertools import product
 
 from firstfault.attribution.case import Case
 from firstfault.attribution.reach import WITNESSES_NEEDED
@@ -15,7 +15,6 @@ from firstfault.attribution.results import Draft, Need, Results
 from firstfault.attribution.verdict import FIRST_PROVISIONAL_RULES
 
 TOGETHER_S = 1.0
-MAX_IDLE_PROBED = 4  # under each leaf; one that answers is enough
 
 
 def idle_neighbours(case: Case) -> Results:
@@ -25,10 +24,8 @@ def idle_neighbours(case: Case) -> Results:
         return
     fabric = facts.topology.fabric
     running = [host for host in facts.places if host not in off and facts.is_running(host)]
-    known = {*facts.job.hosts, *facts.job.spares}
     for switch in fabric.enclosing(off, running):
-        idle = sorted(fabric.under(switch).intersection(known) - off)
-        yield Need(witnesses=islice(idle, MAX_IDLE_PROBED))
+        yield Need(neighbours=fabric.under(switch).difference(off))
 
 
 def above(case: Case, away: Collection[str]) -> tuple[str, ...]:
