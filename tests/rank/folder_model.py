@@ -32,8 +32,9 @@ from typing import NamedTuple
 
 from firstfault.job.view import Checkpoint, View
 from firstfault.rank.disk import Disk, Unreadable
-from firstfault.rank.folder import Fenced, Folder
+from firstfault.rank.folder import Folder
 from firstfault.rank.lineages import Lineages, Shape, Unusable
+from firstfault.rank.origins import Fenced
 
 SLICE = "slice"  # the name of each
 INTERVAL_S = 1000.0  # between checkpoints, which is more than any margin of thinning

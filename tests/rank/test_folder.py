@@ -15,8 +15,9 @@ from msgspec.structs import replace
 
 from firstfault.job.view import UNSEEN, Checkpoint, PassedOver, View
 from firstfault.rank.disk import Disk
-from firstfault.rank.folder import Fenced, Folder, UnseenFolderError
+from firstfault.rank.folder import Folder
 from firstfault.rank.lineages import Shape, Unusable
+from firstfault.rank.origins import Fenced, UnseenFolderError
 from tests.open_bugs import open_bug
 
 TWO_STAGES = Shape(tp=1, pp=2)

@@ -30,8 +30,9 @@ from msgspec import Struct
 from firstfault.job.view import Checkpoint, View
 from firstfault.rank.disk import Disk, Stream
 from firstfault.rank.fence import outdated
-from firstfault.rank.folder import Fenced, Folder, Turn
+from firstfault.rank.folder import Folder, Turn
 from firstfault.rank.lineages import Shape, Unusable, folder_of
+from firstfault.rank.origins import Fenced
 from firstfault.rank.routes import informs_store
 from firstfault.rank.run_folder import read_view
 from firstfault.torch.checkpoints.by_name import OtherModel
