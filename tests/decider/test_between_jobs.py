@@ -301,4 +301,16 @@ def test_a_restored_ledger_still_knows_that_the_folder_held_a_checkpoint():
     cluster.apply(records.Checkpointed(Checkpoint(0, 26), folder=7))
     cluster.apply(records.End("failed"), lost=5)
     cluster.apply(records.Begin(cluster.job, cluster.state.checkpoint))
-    assert (cluster.state.view.restore, cluster.state.view.last_folder) == (Checkpoint(0, 26), 7)
+    assert cluster.state.view.restore == Checkpoint(0, 26)
+    assert cluster.state.saved_before == {7: Checkpoint(0, 26)}
+
+
+def test_a_job_is_told_what_each_earlier_one_saved_last_whatever_has_run_since():
+    cluster = Cluster()
+    for epoch, folder in enumerate([7, 8, 7, 9]):
+        cluster.apply(records.Checkpointed(Checkpoint(epoch, 26), folder=folder))
+        cluster.apply(records.End("failed"))
+        cluster.apply(records.Begin(cluster.job, fresh=True))
+    cluster.apply(records.Checkpointed(Checkpoint(4, 26), folder=8))
+    told = {folder: each.lineage for folder, each in cluster.state.saved_before.items()}
+    assert told == {7: 2, 8: 1, 9: 3}

@@ -146,6 +146,9 @@ class MemoryDisk(Disk):
 
         return list(self._do(False, listing))
 
+    def refresh(self, folder):
+        """No listing lags here."""
+
     def has(self, path):
         return self._do(False, self.files.__contains__, path)
 

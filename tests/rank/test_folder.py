@@ -18,7 +18,6 @@ from firstfault.rank.disk import Disk
 from firstfault.rank.folder import Folder
 from firstfault.rank.lineages import Shape, Unusable
 from firstfault.rank.origins import Fenced, UnseenFolderError
-from tests.open_bugs import open_bug
 
 TWO_STAGES = Shape(tp=1, pp=2)
 KEPT = Path(__file__).parents[1] / "fixtures/checkpoints"
@@ -280,11 +279,16 @@ def test_a_late_file_in_a_deleted_steps_folder_does_not_hide_the_last_links(tmp_
 
 
 def test_a_new_job_may_have_a_new_folder_but_its_last_may_not_have_emptied(tmp_path):
-    job = restart(3, first_epoch=3, restore=Checkpoint(0, 60))
-    job["last_folder"] = Folder(Disk(tmp_path / "last"), TWO_STAGES, 0).path_hash
-    assert Lineage(tmp_path / "new", 1, **job).origin is None
-    with pytest.raises(Unusable, match="saved step 60"):
-        Lineage(tmp_path / "last", 1, **job)
+    def origin(epoch, saved, **view):
+        (folder := Folder(Disk(tmp_path / str(saved)), TWO_STAGES, 0)).last_saved = saved
+        return folder.origin(View(ledger=1, **restart(epoch, first_epoch=epoch, **view)))
+
+    assert origin(3, None, restore=Checkpoint(0, 60)) is None
+    for restore in Checkpoint(0, 60), Checkpoint(2, 5), None:  # whatever has run since
+        with pytest.raises(Unusable, match="saved step 60"):
+            origin(3, Checkpoint(0, 60), restore=restore)
+    assert origin(4, Checkpoint(0, 60), fresh=True) is None
+    assert origin(6, Checkpoint(0, 60)) is None  # the fresh job had saved nothing
 
 
 def test_a_fresh_job_starts_from_step_0_also_when_it_restarts_and_spares_the_last_jobs(tmp_path):
@@ -546,12 +550,30 @@ def test_listings_that_lag_refuse_no_job_and_change_no_restarts_checkpoint(tmp_p
     assert read == [b"1 20"]
 
 
-@open_bug("it goes by the listing that it has")
 def test_a_new_run_whose_listings_lag_starts_from_the_latest_checkpoint(tmp_path):
     first, disk = Lineage(tmp_path, 1).save(10), Lagging(tmp_path)
     disk.names("lineage-0")
     first.save(20)
     assert Folder(disk, TWO_STAGES, 0).origin(View(ledger=2)) == Checkpoint(0, 20)
+
+
+@pytest.mark.parametrize("listed_after", range(4))
+def test_whenever_it_last_saw_each_folder(tmp_path, listed_after):
+    disk, runs = Lagging(tmp_path), [Lineage(tmp_path, 1).save(10)]
+    acts = [
+        lambda: runs.append(Lineage(tmp_path, 2)),
+        lambda: runs[1].claim(),
+        lambda: runs[1].save(20, shards=[0]),
+        lambda: runs[1].save(20, shards=[1]),
+    ]
+    for act in acts[:listed_after]:
+        act()
+    for folder in "", *(each.relative_to(tmp_path) for each in tmp_path.glob("*/**/")):
+        disk.names(folder)
+    for act in acts[listed_after:]:
+        act()
+    assert Folder(disk, TWO_STAGES, 0).origin(View(ledger=3)) == Checkpoint(1, 20)
+    assert not list(tmp_path.rglob(".*"))
 
 
 def test_a_replaced_writer_whose_listings_lag_harms_no_checkpoint_and_no_export(tmp_path):

@@ -19,6 +19,9 @@ class Checkpoint(Struct, frozen=True, order=True, array_like=True):
     step: int  # the state after this many steps
 
 
+Saved = dict[int, Checkpoint]  # the last of a ledger's earlier jobs, by the hash of a folder's path
+
+
 class PassedOver(Struct, frozen=True, order=True, array_like=True):
     """A checkpoint that its own job cannot go on from, such as one at a `break`."""
 
@@ -55,7 +58,7 @@ class View(Struct, frozen=True, kw_only=True, omit_defaults=True):
     # The checkpoint that the ledger holds, so no later plan names an earlier one. Orders bring
     # it up to date under the same `number`, since it changes nothing for the step protocol.
     recorded: Checkpoint | None = None
-    last_folder: int = 0  # a hash of the path at which the ledger's earlier jobs last saved
+    last_folder: int = 0  # only in what releases up to 0.4.0 stored; now see `Saved`
     false_starts: int = 0  # this job's restarts that were begun again on another port
     halted: tuple[str, ...] = ()  # holders that end their ranks, to be tested before a held plan
     command: str = ""  # the digest of the ranks' command line, if `start` was given one

@@ -35,6 +35,7 @@ class RankClient:
         self._log = _open_log(assignment)
         self._job = files.read_job(self._run_dir)
         self._view = files.read_view(self._run_dir)
+        self.saved = files.read_saved(self._run_dir)
         self._gpu = OwnGpu()
         self._standing: object = None
         self._epoch: int | None = None

@@ -46,6 +46,13 @@ class Disk:
         except FileNotFoundError:
             return []
 
+    def refresh(self, folder: str) -> None:
+        """Brings its listing up to date, as a write does. Another's folder may allow none."""
+        with suppress(OSError):
+            if self.has(folder):
+                self.put(path := f"{folder or '.'}/.look-{secrets.token_hex(4)}", b"")
+                self.remove(path)
+
     def has(self, path: str) -> bool:
         """A listing may lag behind another host's write, where a look-up by name does not."""
         return (self.root / path).exists()

@@ -13,6 +13,7 @@ from firstfault.rank.lineages import (
     Lineages,
     Shape,
     Unusable,
+    folder_of,
 )
 
 
@@ -96,6 +97,22 @@ class Origins:
     def _look(self) -> Lineages:
         return Lineages(self._disk, self._shape, self._intents)
 
+    def _look_afresh(self) -> Lineages:
+        """For a new job, which no ledger tells of what other hosts have saved a moment ago."""
+        self._disk.refresh("")
+        head = (found := self._look()).head()
+        # Any later one may have been claimed, and any of the head's job may have marked a rollback.
+        first = found.order(head)[0] if head else 0
+        for number in numbered(self._disk.names(""), "lineage-"):
+            if number >= first:
+                self._disk.refresh(f"lineage-{number}")
+        found = self._look()
+        for checkpoint in found.history(found.head()):
+            if found.is_complete(checkpoint):
+                break
+            self._disk.refresh(folder_of(checkpoint))
+        return found
+
     def _stands(self, own: Lineage, view: View) -> bool:
         """False if a live run has pruned its parent, so that all its ranks must choose again.
 
@@ -114,7 +131,8 @@ class Origins:
     def _announce(self, view: View) -> Lineage:
         """This view's lineage, whose intent the first rank to ask writes."""
         while True:
-            found = self._look()
+            if not (found := self._look()).of_job(view):
+                found = self._look_afresh()
             self._check_not_behind(found, view)
             if own := found.begun_in(view.lineage, view):
                 self._has_seen_job = True
@@ -155,10 +173,10 @@ class Origins:
             found = self._look()
             before, now = now, (found.by_number, _start_of_job(found, view))
         _, origin = now
-        has_saved_here = view.last_folder == self.path_hash and not view.fresh
-        if view.restore and view.restore.step and has_saved_here and not origin:
+        saved = self.last_saved
+        if saved and saved.step and not (origin or _began_afresh(found, view, saved.lineage)):
             raise Unusable(
-                f"the last job saved step {view.restore.step} in {self.root}, which now holds no "
+                f"an earlier job saved step {saved.step} in {self.root}, which now holds no "
                 "checkpoint; check that it is mounted, or use `firstfault start --fresh`"
             )
         return origin
@@ -258,6 +276,13 @@ def _later_than_planned(found: Lineages, view: View) -> Checkpoint | None:
                 "To resume from it, start the job again; `firstfault rollback` can then go back"
             )
     return None
+
+
+def _began_afresh(found: Lineages, view: View, since: int) -> bool:
+    """This job, or another of its ledger's after that epoch."""
+    ours = (each for each in found.by_number.values() if each.job and each.job[0] == view.ledger)
+    made = (decision for each in ours for decision in each.decisions)
+    return view.fresh or any(each.checkpoint is None and each.epoch > since for each in made)
 
 
 def _start_of_job(found: Lineages, view: View) -> Checkpoint | None:

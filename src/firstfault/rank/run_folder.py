@@ -1,6 +1,6 @@
 """Where a rank and its agent meet: files in the host's run folder, which outlive both.
 
-job, view               the latest announced, each replaced whole
+job, view, saved        the latest announced, each replaced whole
 addresses               what names stand for (see firstfault.wire.addresses)
 credentials             a link to those that its ranks use, which follow it to another folder
 store                   the process that serves an unchanged script's store, on rank 0's host
@@ -23,7 +23,7 @@ from msgspec import Struct
 
 from firstfault.files import replace_file
 from firstfault.job.spec import Job
-from firstfault.job.view import View
+from firstfault.job.view import Saved, View
 
 FORMAT = 2  # in 1, a rank could not tell whether `Job.dp` counted standbys
 OLDEST_FORMAT = 1  # that an agent may find there, beside ranks that it has to stop
@@ -67,8 +67,8 @@ def stem(rank: int, generation: int) -> str:
     return f"rank-{rank}-g{generation}"
 
 
-def announce(run_dir: Path, value: Job | View) -> None:
-    name = "job" if isinstance(value, Job) else "view"
+def announce(run_dir: Path, value: Job | View | Saved) -> None:
+    name = "job" if isinstance(value, Job) else "view" if isinstance(value, View) else "saved"
     replace_file(run_dir / name, _encode(value), mode=0o640)  # its ranks may be another user's
 
 
@@ -78,6 +78,12 @@ def read_job(run_dir: Path, oldest: int = FORMAT) -> Job:
 
 def read_view(run_dir: Path, oldest: int = FORMAT) -> View:
     return _decode_view(_body(run_dir / "view", oldest))
+
+
+def read_saved(run_dir: Path) -> Saved:
+    with suppress(FileNotFoundError):
+        return msgspec.msgpack.decode(_body(run_dir / "saved", FORMAT), type=Saved)
+    return {}
 
 
 def open_bell(path: Path) -> int:
@@ -105,7 +111,7 @@ def silence(bell: int) -> bool:
         return False
 
 
-def _encode(value: Job | View) -> bytes:
+def _encode(value: Job | View | Saved) -> bytes:
     return bytes([FORMAT]) + msgspec.msgpack.encode(value)
 
 

@@ -16,7 +16,7 @@ from firstfault.evidence.positions import Probe
 from firstfault.job import hostlist
 from firstfault.job.diagnosis import Test, TestResult
 from firstfault.job.spec import MAX_RANKS, MAX_STALL_LIMIT_S, Job
-from firstfault.job.view import Checkpoint, PassedOver, View
+from firstfault.job.view import Checkpoint, PassedOver, Saved, View
 
 PAST_STEP = 1 << 30
 MAX_UNRESOLVED = 256
@@ -200,6 +200,7 @@ class Orders(Struct, frozen=True, array_like=True, gc=False, tag="orders"):
     renewals: dict[int, int] = {}  # each identity that a restore gave it -> `slot` at the time
     unrecorded: tuple[str, ...] = ()  # those of `released` of which no fatal record was known
     recovers: tuple[int, ...] = ()  # the `mark` of each `recover` among the records
+    saved: Saved | None = None  # comes with `job`
 
     def after(self, held: "Orders | None") -> "Orders | None":
         """These orders in full, or None if they do not follow from what their receiver holds.

@@ -14,7 +14,7 @@ from firstfault.evidence.events import Event
 from firstfault.evidence.positions import BlockedOn, RankState
 from firstfault.job.diagnosis import Test, TestResult
 from firstfault.job.spec import Job, Timing
-from firstfault.job.view import Checkpoint, View
+from firstfault.job.view import Checkpoint, Saved, View
 from firstfault.rank.progress import Progress
 from firstfault.wire.messages import Duty
 
@@ -216,6 +216,7 @@ class Announce(Struct, frozen=True, gc=False):
 
     job: Job
     view: View
+    saved: Saved | None = None  # comes with a job's first, and holds for those that follow
 
 
 class StartRank(Struct, frozen=True, gc=False):

@@ -530,7 +530,7 @@ class HostAgent:
                     self._probes.handshake(effect.to)
                 case contract.Announce():
                     self._keep_run_folder()
-                    self._rank_processes.announce(effect.job, effect.view)
+                    self._rank_processes.announce(effect.job, effect.view, effect.saved)
                     self._names.follow(effect.job, effect.view)
                 case contract.Remember():
                     before, self._memory = self._memory, effect.memory

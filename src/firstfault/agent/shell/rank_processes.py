@@ -18,7 +18,7 @@ from firstfault.agent.shell.rendezvous import PortTaken
 from firstfault.agent.shell.spawn import family, open_files
 from firstfault.agent.shell.waiter import retire_log
 from firstfault.job.spec import Job
-from firstfault.job.view import View
+from firstfault.job.view import Saved, View
 from firstfault.rank import run_folder as files
 from firstfault.rank.board import BoardFile, reserve_board
 from firstfault.rank.progress import Progress
@@ -79,6 +79,7 @@ class RankProcesses:
         self._stretches: list[tuple[Key, FileFollower]] = []  # of ended ranks' logs, still unread
         self._job: Job | None = None
         self._view: View | None = None
+        self._saved: Saved = {}
         self._written: tuple[Job | None, View | None] = (None, None)  # to the run folder
         self._postponed: list[Key] = []  # whose start waits for room there
         self._has_warned = False
@@ -109,8 +110,9 @@ class RankProcesses:
         pids = {key: see.pid(held.assignment) for key, held in self._held.items()} if see else {}
         return {key: pid for key, pid in pids.items() if pid}
 
-    def announce(self, job: Job, view: View) -> None:
+    def announce(self, job: Job, view: View, saved: Saved | None) -> None:
         self._job, self._view = job, view
+        self._saved = self._saved if saved is None else saved
         self.catch_up()
 
     def catch_up(self) -> None:
@@ -133,6 +135,7 @@ class RankProcesses:
             return
         try:
             if job is not self._written[0]:
+                files.announce(self._run_dir, self._saved)
                 files.announce(self._run_dir, job)
             files.announce(self._run_dir, view)
         except OSError:

@@ -83,6 +83,7 @@ class Checkpoints:
         self._shard = topology.shard(self._assignment.rank)
         self._folder = Folder(Disk(root), Shape(job.tp, job.pp), self._shard)
         self.path_hash = self._folder.path_hash
+        self._folder.last_saved = runtime.client.saved.get(self.path_hash)
         self.trouble = ""
         self.is_rerun = False  # what it has loaded is not this job's own
         self.ending_stands = False  # but a rollback has named it, and its job had trained past it
