@@ -153,6 +153,7 @@ These twenty decisions shape the product most.
 - [How coordinators fill each other's gaps](gap-filling.md)
 - [Which TLS transport](transport.md)
 - [Front processes, and 16,384 hosts](fronts.md)
+- [The keeper: acknowledgements that wait for no decision](the-keeper.md)
 - [What a heartbeat costs](cost-of-a-heartbeat.md)
 - [A coordinator that is behind](a-coordinator-that-is-behind.md)
 - [What the deciding process spends](what-the-decider-spends.md)

@@ -11,7 +11,8 @@ import uvloop
 
 from firstfault.config.cluster import Config
 from firstfault.config.loading import validate
-from firstfault.coordinator import front
+from firstfault.coordinator import backlog, front
+from firstfault.coordinator.calls import ToKeep
 from firstfault.coordinator.front import HOSTS_FOR_ROUNDS, IDLE_ROUND_S, RUN_MESSAGES, Front
 from firstfault.coordinator.front_links import FrontLinks
 from firstfault.coordinator.machine import Machine
@@ -20,6 +21,7 @@ from firstfault.wire.limits import MAX_COORDINATOR_FRAME_BYTES, MAX_HOST_FRAME_B
 from firstfault.wire.messages import Ask, Heartbeat
 from firstfault.wire.network import Network, bind
 from firstfault.wire.peers import Address, Peer
+from firstfault.wire.pipe import Pipe
 from tests.store.batches import batch
 from tests.wire.waiting import until
 
@@ -36,8 +38,10 @@ class Site:
 
     def __init__(self):
         self.taken, self.told, self.closed, self.lost, self.links = [], [], [], [], []
+        self.kept = []
         self.sock = bind(Address("127.0.0.1", 0))
         self.front = Front(CONFIG, "c0", Machine(), lambda: None)
+        self.keeper = Pipe(ToKeep, self.kept.append, lambda: None)
         self.fronts = FrontLinks(1, untaken, self.take, lambda: None, self.lost.append)
 
     def take(self, host, message):
@@ -63,9 +67,9 @@ class Site:
 
 @asynccontextmanager
 async def running():
-    site, (ours, theirs) = Site(), socket.socketpair()
-    task = asyncio.create_task(site.front.run(site.sock, theirs))
-    await site.fronts.open([ours])
+    site, (ours, theirs), (keepers, to_keeper) = Site(), socket.socketpair(), socket.socketpair()
+    task = asyncio.create_task(site.front.run(site.sock, to_keeper, theirs))
+    await asyncio.gather(site.fronts.open([ours]), site.keeper.open(keepers))
     yield site
     task.cancel()
     for link in site.links:
@@ -80,7 +84,7 @@ def test_a_message_for_many_hosts_reaches_each_of_them_once_and_nobody_else():
                 (await site.host(name)).send(frame(BEAT))
             await until(lambda: len(site.taken) == len(names))
             site.fronts.tell(("absent", *names[1:]), plan := Ask(report=True))
-            site.fronts.tell(("h0",), last := Ask(), can_wait=True)
+            site.fronts.tell(("h0",), last := Ask())
             site.fronts.flush()
             await until(lambda: len(site.told) == len(names))
             assert dict(site.told) == {"h0": last} | dict.fromkeys(names[1:], plan)
@@ -121,7 +125,8 @@ def test_a_deciding_process_that_is_behind_gets_each_hosts_latest_word_and_every
 
     async def scenario():
         async with running() as site:
-            faults = [batch(n, lane="urgent", role="hardware") for n in range(1, len(beats) + 1)]
+            numbers = range(1, len(beats) + 1)
+            faults = [batch(n, host="h1", lane="urgent", role="hardware") for n in numbers]
             began_s = time.monotonic()
             # All in one turn of the loop, so that the other end reads nothing.
             for beat, fault in zip(beats, faults, strict=True):
@@ -131,6 +136,33 @@ def test_a_deciding_process_that_is_behind_gets_each_hosts_latest_word_and_every
             heard = [message for host, message in site.taken if host == "h0"]
             assert heard[-1] == beats[-1] and len(heard) < len(beats) / 4
             assert [message for host, message in site.taken if host == "h1"] == faults
+
+    uvloop.run(scenario())
+
+
+def test_a_resend_goes_to_the_keeper_alone():
+    async def scenario():
+        async with running() as site:
+            link, fault = await site.host("h0"), batch(lane="urgent", role="hardware")
+            for sent in range(1, 4):
+                link.send(frame(fault))
+                await until(lambda sent=sent: len(site.kept) == sent)
+            link.send(frame(BEAT))
+            await until(lambda: ("h0", BEAT) in site.taken)
+            assert site.kept == [ToKeep([fault], [])] * 3
+            assert site.taken == [("h0", fault), ("h0", BEAT)]
+
+    uvloop.run(scenario())
+
+
+def test_the_keeper_is_told_of_a_batch_for_which_there_is_no_room(monkeypatch):
+    monkeypatch.setattr(backlog, "MAX_BATCH_BYTES", 0)
+
+    async def scenario():
+        async with running() as site:
+            (await site.host("h0")).send(frame(sent := batch(lane="urgent")))
+            await until(lambda: site.kept)
+            assert (site.kept, site.taken) == ([ToKeep([], [sent])], [])
 
     uvloop.run(scenario())
 

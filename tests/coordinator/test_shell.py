@@ -195,7 +195,7 @@ def test_a_host_that_breaks_a_rule_loses_only_its_own_connection(cluster):
     uvloop.run(scenario())
 
 
-@pytest.mark.parametrize("frozen", [slice(0, 1), slice(1, 3)], ids=["deciding", "fronts"])
+@pytest.mark.parametrize("frozen", [slice(-2, -1), slice(1, 3)], ids=["keeper", "fronts"])
 def test_one_frozen_part_acknowledges_nothing_and_stops_nobody_else(cluster, frozen):
     async def scenario():
         host = Host(cluster, "h0")
@@ -261,14 +261,14 @@ def test_the_api_records_requests_and_posts_only_with_a_majority(cluster):
 
 @pytest.mark.parametrize(
     ("victim", "signum"),
-    [(0, signal.SIGKILL), (0, signal.SIGTERM), (1, signal.SIGKILL), (3, signal.SIGKILL)],
+    [(0, signal.SIGTERM), *((victim, signal.SIGKILL) for victim in (0, 1, 3, -2))],
 )
 def test_the_processes_end_together(tmp_path, victim, signum):
     with LocalCluster(tmp_path, 1, 2, HOSTS) as cluster:
         cluster.start()
         uvloop.run(until(lambda: "listening" in (tmp_path / "c0.log").read_text()))
         processes = cluster.processes("c0")
-        assert len(processes) == 6
+        assert len(processes) == 7
         assert {os.getpgid(process.pid) for process in processes} == {processes[0].pid}
         processes[victim].send_signal(signum)
         uvloop.run(until(lambda: not any(map(running, processes))))

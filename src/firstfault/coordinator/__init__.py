@@ -7,11 +7,12 @@ orphans                        records that a `recover` went on without
 replay, sifting                what a decider that has just started is shown
 rollback_check                 whether agents have seen records that the ledger has lost
 
-It runs as four kinds of process, and `calls` is what they say to each other:
+It runs as five kinds of process, and `calls` is what they say to each other:
 
 server, call_server            the one that decides, and its answers to the API
 front, front_links, backlog    those that hold the hosts' urgent connections, and its end of them
 kinds                          which heartbeats they pass on in bulk
+keeper, keeping, unseen        the one that stores the urgent lane, its core, and reads of its files
 gateway                        those that store the bulk lane
 api, local, poster             the API, and its end of the others
 

@@ -10,6 +10,7 @@ from firstfault.evidence.batch import Batch
 from firstfault.ledger.status import Quorum
 from firstfault.records import Request
 from firstfault.report.live import Live
+from firstfault.store.holdings import Inventory
 from firstfault.store.status import StoreStatus
 from firstfault.wire.arrivals import UNKNOWN, Arrival
 from firstfault.wire.members import Members
@@ -43,7 +44,6 @@ class FrontStatus(Struct, frozen=True, array_like=True, tag=True):
 class Tell(Struct, frozen=True, array_like=True, gc=False):
     hosts: tuple[str, ...]
     message: Raw
-    can_wait: bool
 
 
 class ToHosts(Struct, frozen=True, array_like=True, gc=False, tag=True):
@@ -57,6 +57,34 @@ class Disconnect(Struct, frozen=True, array_like=True, tag=True):
 
     host: str
     reason: str
+
+
+class ToKeep(Struct, frozen=True, array_like=True, gc=False):
+    """From a front to the keeper. Each batch came from its own host."""
+
+    batches: list[Batch]
+    unseen: list[Batch]  # these the front has no room to pass on to the decider
+
+
+class Acks(Struct, frozen=True, array_like=True, gc=False):
+    """From the keeper to a front."""
+
+    frames: list[tuple[str, bytes]]  # each with its host
+
+
+class Kept(Struct, frozen=True, array_like=True, tag=True):
+    """From the keeper to the deciding process."""
+
+    status: StoreStatus
+    expired: Inventory | None  # since the last
+    unseen_from: int | None  # this segment and any later one may hold what no front passed on
+
+
+class Relay(Struct, frozen=True, array_like=True, gc=False, tag=True):
+    """From the keeper, for a peer or an API process."""
+
+    to: str
+    data: bytes  # a frame
 
 
 class Grant(Struct, frozen=True):

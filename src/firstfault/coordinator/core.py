@@ -5,6 +5,7 @@
   acknowledged and the decider is inactive.
 - The decider sees urgent batches on arrival, not once they are synced: a verdict carries its own
   evidence into the ledger.
+- A store that another process keeps is only told of the ledger (see `keeping`).
 - A request is not refused while a value that records it may still be chosen.
 - Every chosen value reaches the decider once, in slot order, unless a snapshot stands for it.
 """
@@ -12,20 +13,26 @@
 import math
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
-from functools import lru_cache
 
-import msgspec
 from msgspec.structs import replace
 
 from firstfault import records
 from firstfault.coordinator.decider.core import Decider, Refused
+from firstfault.coordinator.keeping import (
+    Covered,
+    Errand,
+    KeeperLink,
+    Standing,
+    ToKeeper,
+    UrgentEvidence,
+)
 from firstfault.coordinator.membership import Membership, members_in
 from firstfault.coordinator.orphans import Orphans, opens_incarnation
 from firstfault.coordinator.replay import LedgerReplay
 from firstfault.coordinator.rollback_check import RollbackCheck
 from firstfault.coordinator.sifting import is_posted_before, sift
 from firstfault.effects import Broadcast, Now, Send
-from firstfault.evidence.batch import BadBatch, Batch
+from firstfault.evidence.batch import BadBatch, Batch, check_header
 from firstfault.evidence.events import Lane
 from firstfault.job.ledgers import renewed
 from firstfault.job.spec import Job
@@ -37,18 +44,18 @@ from firstfault.ledger.snapshot import StateSnapshot
 from firstfault.ledger.status import HOSTS_ARE_AHEAD, Quorum
 from firstfault.report.live import Live
 from firstfault.store.core import EvidenceStore, LoadPage, Store
-from firstfault.store.holdings import Holdings, Inventory
+from firstfault.store.holdings import Holdings
 from firstfault.store.messages import Fill, StoreMessage
 from firstfault.wire.arrivals import UNKNOWN, Arrival
 from firstfault.wire.lives import Lives
-from firstfault.wire.members import MAX_COORDINATORS, Location, Members
+from firstfault.wire.members import Location, Members
 from firstfault.wire.messages import Heartbeat, Orders, Unheard
 from firstfault.wire.repeats import Repeats
 from firstfault.wire.trust import Holders, describe_change, describe_conflict
 
 FromHost = Heartbeat | Batch
 FromPeer = Envelope | StoreMessage | Unheard
-Effect = Send | Broadcast | Write | Recall | Store | LoadPage
+Effect = Send | Broadcast | Write | Recall | Store | LoadPage | ToKeeper
 
 LOST_RECORDS_RISK = (
     "The lost records stay lost, with any eviction among them. A running job is"
@@ -63,34 +70,6 @@ GIVE_UP_WITHIN_S = 60.0  # of an operator's word. Records that are found lost la
 
 class Forbidden(ValueError):
     """The sender may not say this."""
-
-
-class _UrgentEvidence:
-    """The urgent store, as the ledger sees it while catching up.
-
-    The ledger asks at every message and every sync, and an inventory has a stream for each host.
-    So each is unpacked once, and only what it still lacked is looked at again.
-    """
-
-    def __init__(self, store: EvidenceStore) -> None:
-        self._store = store
-        self.sought = lru_cache(2 * MAX_COORDINATORS)(_Sought)
-
-    def inventory(self) -> bytes:
-        return msgspec.msgpack.encode(self._store.inventory())
-
-    def covers(self, inventory: bytes) -> bool:
-        sought, store = self.sought(inventory), self._store
-        if sought.looked_at != store.stored_events:
-            sought.looked_at = store.stored_events
-            sought.lacking = store.gaps.lacking(sought.lacking).inventory()
-        return not sought.lacking.streams or store.gaps.is_exhausted(sought.whole)
-
-
-class _Sought:
-    def __init__(self, inventory: bytes) -> None:
-        self.whole = self.lacking = msgspec.msgpack.decode(inventory, type=Inventory)
-        self.looked_at = -1  # how many events had been stored then
 
 
 class CoordinatorCore:
@@ -111,9 +90,11 @@ class CoordinatorCore:
         trimming: Trimming | None = None,
         archived: Archived = lambda first, end: iter(()),
         snapshot: StateSnapshot | None = None,
+        has_keeper: bool = False,
     ) -> None:
         """`log`, `urgent` and `bulk` are what the disk holds; `bulk` is None if gateways own it.
 
+        If it `has_keeper`, that owns `urgent`, and has the hosts' batches from their fronts.
         With `trimming`, the ledger's earlier values are in volumes, which `archived` reads.
         """
         self.name = name
@@ -121,12 +102,13 @@ class CoordinatorCore:
         self.peers = self.members.peers_of(name)
         self._ever_peers = set(self.peers)
         held, backlog = sift(urgent)
-        self.store = EvidenceStore("urgent", self.peers, held)
+        self.store = None if has_keeper else EvidenceStore("urgent", self.peers, held)
+        self.keeper = KeeperLink(held if has_keeper else Holdings())
         self.bulk = None if bulk is None else EvidenceStore("bulk", self.peers, Holdings.of(bulk))
-        self._stores = [self.store] if self.bulk is None else [self.store, self.bulk]
-        evidence = self._evidence = _UrgentEvidence(self.store)
+        self._stores = [each for each in (self.store, self.bulk) if each]
+        self._evidence = UrgentEvidence(self.store) if self.store else None
         self.ledger = Ledger(
-            name, coordinators, log, evidence, now, nonce, member,
+            name, coordinators, log, self._evidence or self.keeper, now, nonce, member,
             locations=locations, members_in=members_in, trimming=trimming, release=release,
             opens_incarnation=opens_incarnation, archived=archived,
         )  # fmt: skip
@@ -152,10 +134,10 @@ class CoordinatorCore:
 
     @property
     def wake_at(self) -> float:
-        wake_at = min(self.ledger.wake_at, self.decider.wake_at, self.store.wake_at)
-        if self.bulk is not None:
-            wake_at = min(wake_at, self.bulk.wake_at)
-        return min(wake_at, self._rollback.wake_at)
+        wake_at = min(self.ledger.wake_at, self.decider.wake_at, self._rollback.wake_at)
+        for store in self._stores:
+            wake_at = min(wake_at, store.wake_at)
+        return wake_at
 
     def on_host(
         self, host: str, message: FromHost, now: Now, arrival: Arrival = UNKNOWN
@@ -190,6 +172,12 @@ class CoordinatorCore:
 
     def post(self, sender: str, batch: Batch, now: Now, arrival: Arrival = UNKNOWN) -> list[Effect]:
         """Takes a batch from someone who may speak for its host. Raises Forbidden or BadBatch."""
+        if self._is_kept_apart(batch.lane):
+            check_header(batch, "urgent")
+            is_news = bool(self.keeper.unseen([batch]))
+            seen = self.decider.on_batch(batch, now, arrival) if is_news else []
+            is_from_front = sender == batch.host  # which has given it to the keeper
+            return [*seen] if is_from_front else [self.to_keeper(sender, batch), *seen]
         store = self._store_of(batch.lane)
         is_news = store is self.store and not store.knows(batch)
         seen = self.decider.on_batch(batch, now, arrival) if is_news else []
@@ -206,12 +194,29 @@ class CoordinatorCore:
             return [*self.decider.on_unheard(peer, message, now)]
         if not isinstance(message, StoreMessage):
             raise Forbidden(f"{peer} is a coordinator, and may not send {type(message).__name__}")
+        if self._is_kept_apart(message.lane):
+            effects: list[Effect] = [self.to_keeper(peer, message)]
+            if isinstance(message, Fill) and message.lives.get(peer) == self.lives.get(peer):
+                effects += self.on_kept(message.batches, now)
+            return effects
         store = self._store_of(message.lane)
         if not store.heeds(peer, message):
             return []
         filled = message.batches if isinstance(message, Fill) and store is self.store else ()
         news = [batch for batch in filled if not store.knows(batch)]
         return [*store.on_message(peer, message, now), *self._show_decider(news, now)]
+
+    def to_keeper(self, party: str = "", errand: Errand = None) -> ToKeeper:
+        standing = Standing(self.caught_up, self.lives, self.members, self.peers)
+        return self.keeper.errand(standing, party, errand)
+
+    def on_kept(self, batches: Sequence[Batch], now: Now) -> list[Effect]:
+        """Urgent batches that are stored here or at a peer, and that the decider may have seen."""
+        return self._show_decider(self.keeper.unseen(batches), now)
+
+    def on_covered(self, answer: Covered, now: Now) -> list[Effect]:
+        self.keeper.on_covered(answer)
+        return self._follow(self.ledger.tick(now), now)
 
     def on_written(self, now: Now, error: str = "") -> list[Effect]:
         return self._follow(self.ledger.on_written(now, error), now)
@@ -366,15 +371,27 @@ class CoordinatorCore:
 
     def _on_ledger_message(self, peer: str, envelope: Envelope, now: Now) -> list[Effect]:
         effects = self._follow(self.ledger.on_message(peer, envelope, now), now)
-        source = self.ledger.member.source(peer)
-        # Each ping renews the chase, which gives up if its peer is cut off for long.
-        if (
-            isinstance(envelope.body, StateReport | PeerPing)
-            and source
-            and source.inventory is not None
-            and not self._evidence.covers(source.inventory)  # a chase would unpack all of it
-        ):
-            effects += self.store.chase(peer, self._evidence.sought(source.inventory).whole, now)
+        if self._evidence is None:
+            again = self._seek([peer], again=True) if isinstance(envelope.body, PeerPing) else []
+            return [*map(self._by_way_of_keeper, effects), *again]
+        source, renews = self.ledger.member.source(peer), StateReport | PeerPing
+        if isinstance(envelope.body, renews) and source and source.inventory is not None:
+            effects += self._evidence.chase(peer, source.inventory, now)
+        return effects
+
+    def _by_way_of_keeper(self, effect: Effect) -> Effect:
+        match effect:
+            case Broadcast((peer,), Envelope(body=StateReport()) as report):
+                return self.to_keeper(peer, report)
+        return effect
+
+    def _seek(self, peers: Iterable[str], *, again: bool) -> list[Effect]:
+        effects: list[Effect] = []
+        for peer in peers:
+            source = self.ledger.member.source(peer)
+            inventory = source.inventory if source else None
+            if inventory is not None and (seek := self.keeper.seek(inventory, again=again)):
+                effects.append(self.to_keeper(peer, seek))
         return effects
 
     def _follow(self, from_ledger: Sequence[Effect], now: Now) -> list[Effect]:
@@ -384,12 +401,15 @@ class CoordinatorCore:
         self._follow_members()
         if self.lives is not member.memory.lives:
             self.lives = member.memory.lives
+            self.keeper.on_new_lives()
             for store in self._stores:
                 store.lives = self.lives
         if self.caught_up != member.caught_up:
             self.caught_up = member.caught_up
             for store in self._stores:
                 effects += store.set_serving(self.caught_up)
+        if self.store is None and member.wants_reports:
+            effects += self._seek(self.peers, again=False)
         effects += self.replay.advance(now)
         was_active = self.decider.active
         self._activate(now)
@@ -462,8 +482,9 @@ class CoordinatorCore:
         return effects
 
     def _store_of(self, lane: Lane) -> EvidenceStore:
-        if lane == "urgent":
-            return self.store
-        if self.bulk is None:
-            raise Forbidden("bulk evidence goes to a gateway, not to the urgent port")
-        return self.bulk
+        if store := self.store if lane == "urgent" else self.bulk:
+            return store
+        raise Forbidden("bulk evidence goes to a gateway, not to the urgent port")
+
+    def _is_kept_apart(self, lane: Lane) -> bool:
+        return lane == "urgent" and self.store is None

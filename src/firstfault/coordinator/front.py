@@ -2,28 +2,30 @@
 
 Handshakes, encryption and a system call for each message are most of what a host costs. FrontLinks
 bear those, so the deciding process reads many hosts' messages at a time, and writes a plan once.
-A front stores nothing and acknowledges nothing.
+A front stores nothing. It gives each batch to the keeper too, and passes on the keeper's acks.
 
 Waking a process costs several times what a heartbeat does. So a front with many hosts works in
 *rounds*: it reads all its sockets, passes on what they held, and sleeps until the next. Only a
-new connection, or a message from the deciding process, breaks that sleep. Each round says how far
-it has read, so that a heartbeat which is still in a queue here is not taken for a missed one.
+new connection, or a message from one of those two, breaks that sleep. Each round says how far it
+has read, so that a heartbeat which is still in a queue here is not taken for a missed one.
 """
 
 import asyncio
 import select
 import socket
 import time
-from collections.abc import Callable
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterator
 from functools import partial
 
 from firstfault.config.cluster import Config
 from firstfault.coordinator.agenda import Agenda, is_routine
 from firstfault.coordinator.backlog import REPORTS_PER_TURN, Backlog
-from firstfault.coordinator.calls import Disconnect, FrontStatus, Tell, ToHosts
+from firstfault.coordinator.calls import Acks, Disconnect, FrontStatus, Tell, ToHosts, ToKeep
 from firstfault.coordinator.core import FromHost
 from firstfault.coordinator.endpoint import Endpoint
 from firstfault.coordinator.machine import Alarm, Machine
+from firstfault.evidence.batch import Batch, check_header, unseal
 from firstfault.wire.frames import frame
 from firstfault.wire.limits import MAX_COORDINATOR_FRAME_BYTES, MAX_HOST_FRAME_BYTES
 from firstfault.wire.members import Members
@@ -40,6 +42,7 @@ IDLE_ROUND_S = 0.08  # with nothing to pass on but how far it has read
 RUN_MESSAGES = MAX_COORDINATOR_FRAME_BYTES // MAX_HOST_FRAME_BYTES - 1 - REPORTS_PER_TURN
 UNREAD_BYTES = 64 << 10  # while more than this waits in the pipe, messages wait in the backlog
 SEND_CHUNK = 64
+REMEMBERED_BATCHES = 32  # of each host, so that the decider is passed no resend
 REPORT_GAP_S = 0.5
 COMPARE_GAP_S = 2.0
 
@@ -51,20 +54,25 @@ class Front:
         network = Network(Peer("coordinator", name), config.credentials, machine.gate)
         self._endpoint = Endpoint(network, config.names)
         self._parent = Pipe(ToHosts | Disconnect | Members, self._on_parent, stop, UNREAD_BYTES)
+        self._keeper = Pipe(Acks, self._on_acks, stop)
+        self._to_keep = ToKeep([], [])
+        self._passed = defaultdict[str, deque[tuple[int, int, int]]](
+            partial(deque, maxlen=REMEMBERED_BATCHES)
+        )
         self._in_file = Members(config.names, locations=config.locations)
         self._listed = 0  # the digest of that list, while this coordinator serves under it
         self._told: dict[str, Connection | None] = {}  # on which each host was last sent that list
         self._trusts: dict[str, Trust] = {}
         self._holders: tuple[Holders, ...] = ()
         self._compared_at_s = 0.0
-        self._agenda = Agenda()
+        self._agenda, self._acks = Agenda(), Agenda()  # in turns, so neither waits for the other
         self._round_is_due = asyncio.Event()
         self._alarm = Alarm(self._round_is_due.set)
         self._backlog = Backlog()
 
-    async def run(self, sock: socket.socket, parent: socket.socket) -> None:
+    async def run(self, sock: socket.socket, keeper: socket.socket, parent: socket.socket) -> None:
         parent.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, UNREAD_BYTES)
-        await self._parent.open(parent)
+        await asyncio.gather(self._parent.open(parent), self._keeper.open(keeper))
         self._endpoint.serve_hosts(FromHost | Trust, self._on_host)
         await self._endpoint.open(sock)
         reported_at_s = 0.0
@@ -72,11 +80,12 @@ class Front:
             began_s = time.monotonic()
             await asyncio.sleep(0)  # the event loop reads every socket
             self._backlog.has_read_to(began_s)
+            self._have_kept()
             self._pass_on()
             if began_s - reported_at_s >= REPORT_GAP_S:
                 self._parent.send(frame(self._status(began_s)))
                 reported_at_s = began_s
-            await self._rest(sock, parent, began_s)
+            await self._rest(sock, keeper, parent, began_s)
 
     def _status(self, now_s: float) -> FrontStatus:
         hosts, network = self._endpoint.hosts, self._endpoint.network
@@ -87,7 +96,9 @@ class Front:
             self._holders, self._compared_at_s = tuple(holders_of(trusts)), now_s
         return FrontStatus(len(hosts), network.refusals, self._holders)
 
-    async def _rest(self, sock: socket.socket, parent: socket.socket, began_s: float) -> None:
+    async def _rest(
+        self, sock: socket.socket, keeper: socket.socket, parent: socket.socket, began_s: float
+    ) -> None:
         if len(self._endpoint.hosts) < HOSTS_FOR_ROUNDS:
             self._round_is_due.clear()
             self._alarm.no_later_than(began_s + IDLE_ROUND_S)
@@ -96,9 +107,11 @@ class Front:
         await asyncio.sleep(0)  # the event loop writes what has been sent
         # All fronts keep to the same times, so the deciding process wakes once for them all.
         until_s = (began_s // ROUND_S + 1) * ROUND_S
-        while (wait_s := until_s - time.monotonic()) > 0 and not self._agenda.busy:
+        while (wait_s := until_s - time.monotonic()) > 0:
+            if self._agenda.busy or self._acks.busy:
+                return
             writing = [] if self._parent.writable else [parent]
-            if select.select([parent, sock], writing, [], wait_s)[:2] != ([sock], []):
+            if select.select([parent, keeper, sock], writing, [], wait_s)[:2] != ([sock], []):
                 return
             await asyncio.sleep(0)  # the event loop accepts only one connection in each turn
 
@@ -116,11 +129,38 @@ class Front:
         if isinstance(message, Heartbeat):
             self._backlog.add(host, message)
         else:
-            pressing = not is_routine(message)
-            is_kept = self._backlog.add(host, message, pressing=pressing, at_s=time.monotonic())
-            if pressing and is_kept:
-                self._pass_on()
+            self._on_batch(host, message)
         self._round_is_due.set()
+
+    def _on_batch(self, host: str, batch: Batch) -> None:
+        if batch.host != host:
+            raise ValueError(f"{host} may not send events for {batch.host}")
+        span, pressing = (batch.incarnation, batch.first, batch.count), not is_routine(batch)
+        check_header(batch, "urgent")
+        if not (is_seen := span in (passed := self._passed[host])):
+            unseal(batch)  # so that none is stored which nobody can read
+            if is_seen := self._backlog.add(host, batch, pressing=pressing, at_s=time.monotonic()):
+                passed.append(span)
+                if pressing:
+                    self._pass_on()
+        run = self._to_keep
+        (run.batches if is_seen else run.unseen).append(batch)
+        if len(run.batches) + len(run.unseen) >= RUN_MESSAGES:
+            self._have_kept()
+
+    def _have_kept(self) -> None:
+        """What a keeper that is far behind misses, its agent sends again."""
+        if self._to_keep.batches or self._to_keep.unseen:
+            self._keeper.send(frame(self._to_keep))
+            self._to_keep = ToKeep([], [])
+
+    def _on_acks(self, acks: Acks) -> None:
+        self._acks.add(self._sending(acks.frames))
+
+    def _sending(self, frames: list[tuple[str, bytes]]) -> Iterator[None]:
+        for host, data in frames:
+            self._endpoint.send((host,), data)
+            yield
 
     def _pass_on(self) -> None:
         while self._parent.writable:
@@ -140,12 +180,12 @@ class Front:
             connection.refuse(message.reason)
 
     def _tell(self, tell: Tell) -> None:
-        """A long list goes ahead of all else that waits, but lets the sockets be read meanwhile."""
+        """A long list lets the sockets be read meanwhile."""
         hosts = [host for host in tell.hosts if host in self._endpoint.hosts]
         data = frame(tell.message) if hosts else b""
         for start in range(0, len(hosts), SEND_CHUNK):
             send = partial(self._endpoint.send, hosts[start : start + SEND_CHUNK], data)
-            if start or tell.can_wait:
-                self._agenda.add(send, first=not tell.can_wait)
+            if start:
+                self._agenda.add(send)
             else:
                 send()

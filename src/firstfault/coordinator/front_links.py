@@ -81,9 +81,9 @@ class FrontLinks:
     async def open(self, socks: list[socket.socket]) -> None:
         await asyncio.gather(*map(Pipe.open, self._pipes, socks))
 
-    def tell(self, hosts: tuple[str, ...], message: object, *, can_wait: bool = False) -> None:
+    def tell(self, hosts: tuple[str, ...], message: object) -> None:
         """Nothing leaves until `flush`. Whoever is absent or not reading misses it."""
-        self._tells.append(Tell(hosts, msgspec.Raw(msgspec.msgpack.encode(message)), can_wait))
+        self._tells.append(Tell(hosts, msgspec.Raw(msgspec.msgpack.encode(message))))
 
     def announce(self, members: Members) -> None:
         """Every host that may hold another list is told, now and whenever it connects."""

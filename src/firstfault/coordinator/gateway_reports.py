@@ -1,9 +1,10 @@
-"""What the gateways last said, as far as it still holds."""
+"""What the keeper and the gateways last said, as far as it still holds."""
 
 from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from firstfault.store.segments import URGENT_FOLDER
 from firstfault.store.status import StoreStatus
 from firstfault.wire.lives import Lives
 
@@ -27,7 +28,8 @@ class GatewayReports:
         for folder, report in self._reports.items():
             silent_s = now_s - self._heard_at_s.get(folder, now_s)
             if silent_s >= SILENT_S:
-                trouble = f"the gateway of {folder} has been silent for {silent_s:.0f} s"
+                who = "the keeper" if folder == URGENT_FOLDER else "the gateway"
+                trouble = f"{who} of {folder} has been silent for {silent_s:.0f} s"
                 report = replace(report, trouble=trouble, lives={}, settled=None, lacks=())
             elif has_quorum and 2 * len(report.unheard) >= len(names) and not report.trouble:
                 trouble = f"the gateway of {folder} does not hear {', '.join(report.unheard)}"

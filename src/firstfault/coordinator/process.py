@@ -1,4 +1,4 @@
-"""Starts one coordinator's processes: the one that decides, its fronts, gateways and API.
+"""Starts one coordinator's processes: the one that decides, its fronts, gateways, keeper and API.
 
 They live and die together. Every start is treated as a return from a crash, so there is no
 orderly shutdown to get wrong, and an unexpected error ends the coordinator rather than leaving
@@ -16,7 +16,7 @@ import socket
 import sys
 import time
 import traceback
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Callable, Coroutine, Iterable, Sequence
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
@@ -29,6 +29,7 @@ from firstfault import tasks
 from firstfault.config.cluster import Config, CoordinatorTable
 from firstfault.coordinator.front import Front
 from firstfault.coordinator.gateway import Gateway
+from firstfault.coordinator.keeper import Keeper
 from firstfault.coordinator.local import LocalClient
 from firstfault.coordinator.machine import DiskThread, Machine
 from firstfault.coordinator.server import Server
@@ -82,19 +83,23 @@ def run_coordinator(config: Config, name: str, machine: Callable[[], Machine] = 
         ports = (me.port, *me.urgent_ports, *me.bulk_ports)
         own, *socks = [stack.enter_context(_bind(Address(me.host, port))) for port in ports]
         fronts = len(me.urgent_ports)
-        mains = [partial(_front, config, name, machine, sock) for sock in socks[:fronts]]
-        for shard, sock in enumerate(socks[fronts:]):
-            mains.append(partial(_gateway, config, name, shard, machine, sock))
+        pairs = [tuple(map(stack.enter_context, socket.socketpair())) for _ in range(fronts)]
+        children: list[tuple[Callable[..., Any], tuple[socket.socket, ...]]] = [
+            (_front, (sock, pair[0])) for sock, pair in zip(socks, pairs, strict=False)
+        ]
+        children += [(partial(_gateway, n), (sock,)) for n, sock in enumerate(socks[fronts:])]
+        children += [(_keeper, tuple(pair[1] for pair in pairs)), (_api, ())]
         gc.freeze()  # so that the children's collections leave the shared pages shared
         pipes: list[socket.socket] = []
-        for index, main in enumerate([*mains, partial(_api, config, name, machine)]):
+        for index, (child, its_own) in enumerate(children):
             ours, theirs = socket.socketpair()
             pipes.append(stack.enter_context(ours))
-            others = [own, *pipes, *socks[:index], *socks[index + 1 :]]
+            others = [own, *pipes, *(sock for _, later in children[index + 1 :] for sock in later)]
             with theirs:
-                stack.callback(_end, _fork(partial(main, theirs), others))
-        for sock in socks:
-            sock.close()
+                main = partial(child, config, name, machine, its_own, theirs)
+                stack.callback(_end, _fork(main, others))
+            for sock in its_own:
+                sock.close()
         try:
             _run(partial(_decide, config, name, machine, own, pipes, lock))
         except Superseded:
@@ -135,7 +140,7 @@ async def _decide(
     gc.freeze()
     me = config.coordinator(name)
     fronts = len(me.urgent_ports)
-    await server.open(sock, pipes[:fronts], pipes[fronts:-1], pipes[-1])
+    await server.open(sock, pipes[:fronts], pipes[fronts:-2], pipes[-2], pipes[-1])
     _log.info("listening", coordinator=name, address=str(me.peer_address))
     await _until_unlinked(lock, me.data / LOCK_FILE)
     _finish(ending, CoordinatorError(f"{me.data} was removed or replaced while {name} ran"))
@@ -162,28 +167,45 @@ async def _front(
     config: Config,
     name: str,
     machine: Callable[[], Machine],
-    sock: socket.socket,
+    socks: Sequence[socket.socket],
     parent: socket.socket,
     ending: Ending,
 ) -> None:
-    await Front(config, name, machine(), partial(_finish, ending)).run(sock, parent)
+    sock, keeper = socks
+    await Front(config, name, machine(), partial(_finish, ending)).run(sock, keeper, parent)
 
 
 async def _gateway(
+    shard: int,
     config: Config,
     name: str,
-    shard: int,
     machine: Callable[[], Machine],
-    sock: socket.socket,
+    socks: Sequence[socket.socket],
     parent: socket.socket,
     ending: Ending,
 ) -> None:
     os.nice(GATEWAY_NICENESS)
-    await Gateway(config, name, shard, machine(), partial(_finish, ending)).run(sock, parent)
+    await Gateway(config, name, shard, machine(), partial(_finish, ending)).run(socks[0], parent)
+
+
+async def _keeper(
+    config: Config,
+    name: str,
+    machine: Callable[[], Machine],
+    fronts: Sequence[socket.socket],
+    parent: socket.socket,
+    ending: Ending,
+) -> None:
+    await Keeper(config, name, machine(), partial(_finish, ending)).run(fronts, parent)
 
 
 async def _api(
-    config: Config, name: str, machine: Callable[[], Machine], parent: socket.socket, ending: Ending
+    config: Config,
+    name: str,
+    machine: Callable[[], Machine],
+    _: Sequence[socket.socket],
+    parent: socket.socket,
+    ending: Ending,
 ) -> None:
     from firstfault.coordinator.api.server import (
         serve,  # here, so that the other processes stay small

@@ -1,8 +1,8 @@
 """The deciding process: a shell around the coordinator's core.
 
 It takes heartbeats and the urgent lane from its fronts, the other coordinators' messages, and
-nothing else. The ledger's log and the urgent evidence each have a thread, so no sync waits for the
-other's, and the event loop waits for neither.
+nothing else. The ledger's log has a thread, so the event loop waits for no sync. Its keeper stores
+and acknowledges the urgent lane, and speaks to peers and APIs through this process.
 """
 
 import asyncio
@@ -16,32 +16,32 @@ from pathlib import Path
 import structlog
 from msgspec.structs import replace
 
+from firstfault import tasks
 from firstfault.config.cluster import Config
-from firstfault.coordinator.agenda import is_routine
 from firstfault.coordinator.call_server import CallServer
-from firstfault.coordinator.calls import Grant, Question
+from firstfault.coordinator.calls import Grant, Kept, Question, Relay
 from firstfault.coordinator.core import CoordinatorCore, Effect, Forbidden, FromHost, FromPeer
 from firstfault.coordinator.endpoint import Endpoint
 from firstfault.coordinator.first_job import first_job
 from firstfault.coordinator.front_links import FrontLinks
 from firstfault.coordinator.gateway_reports import GatewayReports
+from firstfault.coordinator.keeping import Covered, ToKeeper
 from firstfault.coordinator.ledger_disk import LedgerDisk
 from firstfault.coordinator.ledger_files import DECIDER, LedgerFiles
 from firstfault.coordinator.machine import Alarm, Machine
 from firstfault.coordinator.served_lives import ServedLives
-from firstfault.coordinator.store_disk import StoreDisk
+from firstfault.coordinator.unseen import Unseen, stored_in
 from firstfault.effects import Broadcast, Send
 from firstfault.evidence.batch import Batch
 from firstfault.ledger.chosen import Trimming
 from firstfault.ledger.core import HEARS_HOSTS_S
 from firstfault.ledger.messages import Recall, Write
 from firstfault.store import extent
-from firstfault.store.messages import Confirm, Enquiry, LoadPage, Store, WantCopies
-from firstfault.store.segments import URGENT_FOLDER, URGENT_SEGMENT_BYTES, Segments, bulk_folder
+from firstfault.store.messages import Confirm, Enquiry, WantCopies
+from firstfault.store.segments import URGENT_FOLDER, bulk_folder
 from firstfault.store.status import StoreStatus
 from firstfault.wire.frames import frame
 from firstfault.wire.lives import excused
-from firstfault.wire.messages import Ack
 from firstfault.wire.network import Network
 from firstfault.wire.peers import Peer
 from firstfault.wire.pipe import Pipe
@@ -71,13 +71,6 @@ class Server:
         self._config, self._machine, self._on_superseded = config, machine, on_superseded
         self._on_damage, self._has_met_damage = on_damage, False
         files = LedgerFiles(me.data, machine.disk)
-        segments = Segments(
-            me.data / URGENT_FOLDER,
-            URGENT_SEGMENT_BYTES,
-            int(config.retention.urgent_gib * 2**30),
-            config.retention.keep_hours * 3600,
-            machine.disk,
-        )
         facts, archived = files.recover()
         self._core = CoordinatorCore(
             name,
@@ -86,7 +79,8 @@ class Server:
             machine.now(),
             nonce=secrets.randbits(62),
             log=facts,
-            urgent=segments.recover(),
+            urgent=stored_in(me.data / URGENT_FOLDER),
+            has_keeper=True,
             locations=config.locations,
             release=version("firstfault"),
             trimming=Trimming(archived),
@@ -99,9 +93,6 @@ class Server:
             files, self._core, machine, self._carry_out, self._tell_core_of_stores
         )
         self._served = ServedLives(me.data, self._core.ledger, self._on_served)
-        self._store_disk = StoreDisk(
-            segments, self._core.store, self._on_stored, self._on_loaded, self._tell_core_of_stores
-        )
         network = Network(Peer("coordinator", name), config.credentials, machine.gate)
         self._endpoint = Endpoint(network, config.names)
         self._fronts = FrontLinks(
@@ -110,7 +101,11 @@ class Server:
         self._heard_a_host_s = machine.now().mono_s - HEARS_HOSTS_S
         self._alarm = Alarm(self._tick)
         self._grant = Grant(False, {}, self._core.members)
-        self._reports = GatewayReports(map(bulk_folder, range(len(me.bulk_ports))))
+        self._reports = GatewayReports(
+            (URGENT_FOLDER, *map(bulk_folder, range(len(me.bulk_ports))))
+        )
+        self._keeper = Pipe(Kept | Covered | Relay, self._on_keeper, partial(on_lost, "the keeper"))
+        self._unseen = Unseen(me.data / URGENT_FOLDER, self._on_unseen)
         self._gateways = [
             Pipe(StoreStatus, self._on_report, partial(on_lost, f"gateway {shard}"))
             for shard in range(len(me.bulk_ports))
@@ -125,11 +120,14 @@ class Server:
         sock: socket.socket,
         fronts: list[socket.socket],
         gateways: list[socket.socket],
+        keeper: socket.socket,
         api: socket.socket,
     ) -> None:
         self._endpoint.serve_peers(
             FromPeer, self._on_peer, Batch | Enquiry | Confirm | WantCopies, self._on_post
         )
+        await self._keeper.open(keeper)
+        tasks.start(self._unseen.run())
         self._link_to_peers()
         await self._endpoint.open(sock)
         if not self._core.ledger.member.is_member:
@@ -170,17 +168,25 @@ class Server:
         self._settle()
 
     def _on_post(self, sender: str, message: Batch | Enquiry | Confirm | WantCopies) -> None:
-        if isinstance(message, WantCopies):
-            self._store_disk.search(message, partial(self._send, (sender,)))
-        elif isinstance(message, Confirm):
-            self._store_disk.confirm(message, partial(self._confirm, sender, message))
-        elif isinstance(message, Enquiry):
-            self._perform(self._core.store.on_enquiry(sender, message))
-        else:
+        if isinstance(message, Batch):
             self._perform(self._core.post(sender, message, self._machine.now()))
+        else:
+            self._perform([self._core.to_keeper(sender, message)])
 
-    def _confirm(self, sender: str, ask: Confirm) -> None:
-        self._perform(self._core.store.on_confirm(sender, ask, self._machine.now()))
+    def _on_keeper(self, news: Kept | Covered | Relay) -> None:
+        if isinstance(news, Relay):
+            self._endpoint.send((news.to,), news.data)
+        elif isinstance(news, Covered):
+            self._carry_out(self._core.on_covered(news, self._machine.now()))
+        else:
+            if news.expired:
+                self._core.keeper.on_expired(news.expired)
+            if news.unseen_from is not None:
+                self._unseen.read_from(news.unseen_from)
+            self._on_report(news.status)
+
+    def _on_unseen(self, batches: list[Batch]) -> None:
+        self._perform(self._core.on_kept(batches, self._machine.now()))
 
     def _on_peer(self, peer: str, message: FromPeer) -> None:
         try:
@@ -204,6 +210,7 @@ class Server:
         self._tell_core_of_stores()
 
     def _watch(self) -> None:
+        self._queue([self._core.to_keeper()])  # one that was far behind may have missed a change
         self._tell_core_of_stores()
         self._compare_credentials()
         self._core.ledger.hosts_unheard_s = self._machine.now().mono_s - self._heard_a_host_s
@@ -222,7 +229,6 @@ class Server:
         core.ledger.store_trouble = next(filter(None, (s.trouble for s in (urgent, *bulk))), "")
         core.membership.gateways = {s.folder: (s.settled, s.unrepaired) for s in bulk}
         self._ledger_disk.review()
-        self._store_disk.review()
         folders = [each.is_whole for each in (urgent, *bulk)]
         core.ledger.member.files_are_whole = None if None in folders else all(folders)
         core.repair_lacks = {s.folder: s.lacks for s in bulk}
@@ -237,19 +243,6 @@ class Server:
         if core.ledger.restart.is_safe(self._machine.now().mono_s, is_covered):
             self._on_damage(damage)
 
-    def _on_stored(self, effect: Store, ok: bool) -> None:
-        pressing = {each.host for each in effect.batches if each.telling or not is_routine(each)}
-        at_once = []
-        for each in self._core.on_stored(effect, ok, self._machine.now()):
-            if isinstance(each, Send) and isinstance(each.message, Ack):
-                self._send((each.to,), each.message, can_wait=each.to not in pressing)
-            else:
-                at_once.append(each)
-        self._carry_out(at_once)
-
-    def _on_loaded(self, load: LoadPage, batches: list[Batch], older: int | None) -> None:
-        self._carry_out(self._core.on_loaded(load, batches, older, self._machine.now()))
-
     def _tick(self) -> None:
         core = self._core
         for work in (core.look, core.tick):
@@ -262,19 +255,20 @@ class Server:
             self._carry_out(effects)
 
     def _stores(self) -> tuple[StoreStatus, ...]:
-        fronts = self._fronts.status
-        urgent = self._store_disk.status(
-            fronts.hosts, fronts.refusals + self._endpoint.network.refusals
-        )
-        core, now_s = self._core, self._machine.now().mono_s
+        core, fronts, now_s = self._core, self._fronts.status, self._machine.now().mono_s
+        has_quorum = core.ledger.has_quorum(now_s)
+        urgent, *bulk = self._reports.current(core.members.names, core.lives, now_s, has_quorum)
+        refusals = fronts.refusals + self._endpoint.network.refusals
+        urgent = replace(urgent, hosts=fronts.hosts, refusals=refusals, unrepaired=(), lives={})
         if damage := self._ledger_disk.damage:
             urgent = replace(urgent, is_whole=False, damage=damage, trouble=damage)
-        if not (urgent.is_whole and self._ledger_disk.is_whole):
-            urgent = replace(urgent, is_whole=False, unrepaired=(core.name,))
+        if not self._ledger_disk.is_whole:
+            urgent = replace(urgent, is_whole=False)
+        if not urgent.is_whole:
+            urgent = replace(urgent, unrepaired=(core.name,))
         if core.caught_up and core.ledger.served.get(core.name, 0) < core.ledger.member.life:
             urgent = replace(urgent, unrepaired=(core.name,))  # its disk may still look old
-        has_quorum = core.ledger.has_quorum(now_s)
-        return (urgent, *self._reports.current(core.members.names, core.lives, now_s, has_quorum))
+        return (urgent, *bulk)
 
     def _carry_out(self, effects: Sequence[Effect]) -> None:
         core, told = self._core, self._grant
@@ -292,6 +286,7 @@ class Server:
             self._grant = Grant(core.caught_up, core.lives, core.members, waived)
             for gateway in self._gateways:
                 gateway.send(frame(self._grant))
+            self._queue([core.to_keeper()])
         self._perform(effects)
         self._served.review()
         self._call_server.review()
@@ -311,21 +306,19 @@ class Server:
                     self._ledger_disk.write(effect)
                 case Recall():
                     self._ledger_disk.recall(effect)
-                case Store():
-                    self._store_disk.store(effect)
-                case LoadPage():
-                    self._store_disk.load(effect)
+                case ToKeeper():
+                    self._keeper.send(frame(effect))
 
     def _settle(self) -> None:
         self._fronts.flush()
         self._alarm.no_later_than(self._core.wake_at)
 
-    def _send(self, to: tuple[str, ...], message: object, *, can_wait: bool = False) -> None:
+    def _send(self, to: tuple[str, ...], message: object) -> None:
         """A message is for hosts or for coordinators, never for both."""
         if to and self._endpoint.is_peer(to[0]):
             self._endpoint.send(to, frame(message))
         elif to:
-            self._fronts.tell(to, message, can_wait=can_wait)
+            self._fronts.tell(to, message)
 
 
 def _refuse_a_lone_gap(core: CoordinatorCore, data: Path, files: LedgerFiles) -> None:

@@ -11,6 +11,7 @@ from msgspec import Struct
 from firstfault.evidence.events import Event, Lane
 
 MAX_UNPACKED_BYTES = 16 << 20
+MAX_SEQ = 1 << 62
 
 _decoder = msgspec.msgpack.Decoder(list[Event])
 
@@ -53,6 +54,12 @@ def seal(events: Sequence[Event], telling: bool = False) -> Batch:
     payload = pack(msgspec.msgpack.encode(events))
     stream = head.host, head.incarnation, head.lane
     return Batch(*stream, head.seq, len(events), head.epoch, kinds, payload, telling=telling)
+
+
+def check_header(batch: Batch, lane: Lane) -> None:
+    """Raises BadBatch if it cannot be right."""
+    if batch.lane != lane or not (0 < batch.first < batch.first + batch.count < MAX_SEQ):
+        raise BadBatch(f"batch {batch.first} from {batch.host} is not a {lane} batch")
 
 
 def unseal(batch: Batch) -> list[Event]:

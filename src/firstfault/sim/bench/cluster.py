@@ -79,7 +79,7 @@ class LocalCluster:
         self._processes.pop(name).wait()
 
     def processes(self, name: str) -> list[psutil.Process]:
-        """The deciding process, then its fronts, its gateways and its API."""
+        """The deciding process, then its fronts, its gateways, its keeper and its API."""
         parent = psutil.Process(self._processes[name].pid)
         return [parent, *parent.children()]
 

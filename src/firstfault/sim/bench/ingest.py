@@ -165,10 +165,10 @@ def _load(
 def _usage(
     cluster: LocalCluster, name: str, measure: Callable[[psutil.Process], float]
 ) -> dict[str, float]:
-    decider, *rest, api = map(measure, cluster.processes(name))
+    decider, *rest, keeper, api = map(measure, cluster.processes(name))
     fronts = len(cluster.config.coordinator(name).urgent_ports)
     parts = {"fronts": sum(rest[:fronts]), "gateways": sum(rest[fronts:])}
-    return {"decider": decider, **parts, "api": api}
+    return {"decider": decider, **parts, "keeper": keeper, "api": api}
 
 
 def _cpu_s(cluster: LocalCluster) -> dict[str, float]:
