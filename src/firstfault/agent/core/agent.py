@@ -28,6 +28,7 @@ from firstfault.agent.core.contract import (
     Started,
     StartRank,
 )
+from firstfault.agent.core.deaths import Death, Deaths
 from firstfault.agent.core.exits import Ending, Exit, judge, judge_exception
 from firstfault.agent.core.handshakes import Handshaker
 from firstfault.agent.core.hardware import Hardware
@@ -85,6 +86,7 @@ class Agent:
         self._handshaker = Handshaker(self._out)
         self._tester = Tester(self._out, incarnation, memory.failed_test)
         self.pace = Pace(settings.host)
+        self._deaths = Deaths(self.pace)
         self._recorder = Recorder(
             settings, incarnation, self._prober.relayed, self.pace, self._out, memory.setting
         )
@@ -359,6 +361,7 @@ class Agent:
     def flush(self, now: Now) -> list[Effect]:
         """Seals every open batch, as before the agent exits."""
         self._enter(now)
+        self._record(self._deaths.take_all(), now)
         self._recorder.flush(now.mono_s)
         self._supervisor.changed |= self._last_words() != self._said  # no successor reads them
         return self._leave(now)
@@ -383,6 +386,8 @@ class Agent:
             reporter.look(now_s)
             self._triage.look(now)
             self._judge_slow_exits(now)
+        if self._deaths.wake_at <= now_s:
+            self._record(self._deaths.take(now_s), now)
         reporter.send_if_due(now)
         self._recorder.tick(now_s)
         if self._hardware.changed:  # a sync now would hold up a fault's own batch
@@ -407,6 +412,7 @@ class Agent:
             reporter.report_at,
             self._prober.wake_at,
             self._handshaker.wake_at,
+            self._deaths.wake_at,
             self._recorder.wake_at,
             self._sync_at_s,
         )
@@ -438,6 +444,8 @@ class Agent:
             self._set_job(orders.job.unpack())
         if self._job and self._job.dp < orders.view.span:
             self._set_job(self._job.grown(orders.view.span))
+        if (orders.view.epoch, orders.running) != (self._view.epoch, True):
+            self._record(self._deaths.take_all(), now)
         released, is_first = self.is_released_by(orders), self._recorder.slot == 0
         if any(p.generation < orders.view.generation(p.replica) for p in self._supervisor.current):
             self._reporter.record_last_positions(self._view.epoch, now)
@@ -552,12 +560,21 @@ class Agent:
         elif ending.cause:
             if ending.cause == "device":  # in its own words, which its host's other ranks will echo
                 self._hardware.fatal_epoch = self._recorder.epoch
-            fault = Fault(ending.cause, (process.rank,), ending.signature)
-            snapshot = self._reporter.snapshot(now)
+            beside = (p for p in self._supervisor.current if p.replica == process.replica)
+            living = [p.progress for p in beside if not (p.ended or p.has_raised)]
+            raised = sum(at.raised_at_s is not None for at in living)
+            part = process.replica, process.generation
+            self._deaths.add(process.rank, part, ending, len(living), raised, now.mono_s)
+            self._record(self._deaths.take(now.mono_s), now)
+
+    def _record(self, deaths: list[Death], now: Now) -> None:
+        has_one_replica = len({process.replica for process in self._supervisor.current}) == 1
+        self._reporter.awaits_a_record = has_one_replica and self._deaths.wake_at < inf
+        for death in deaths:
+            self._supervisor.changed |= death.is_first
             self._recorder.urgent(
-                "hardware" if ending.cause == "device" else "software",
-                ending.kind, ending.text, now,
-                rank=process.rank, fault=fault, snapshot=snapshot,
+                death.role, death.ending.kind, death.ending.text, now,
+                rank=death.ranks[0], fault=death.fault, snapshot=self._reporter.snapshot(now),
             )  # fmt: skip
 
     def _testimony(self, now: Now) -> tuple[Event, ...]:
@@ -578,7 +595,7 @@ class Agent:
             slot=self._recorder.slot,
             job=self._job,
             view=self._view,
-            started=self._supervisor.started(),
+            started=self._supervisor.started(self._deaths.unrecorded),
             ports_down_at_s=self._ports.down_at_s,
             ledger=self.ledger,
             mark=self._pulse.mark,

@@ -2,6 +2,7 @@
 
 - Its positions, and its first symptoms, are urgent only while a coordinator follows it (see
   `reporter`). Then a report that only says that it waits, or moves again, takes its turn.
+- The like deaths of its ranks share a record (see `deaths`).
 - Its bulk batches leave on its turn, so the coordinators get no more a second as the job grows.
 """
 

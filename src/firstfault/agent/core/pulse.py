@@ -154,10 +154,11 @@ class Pulse:
         of_others = (
             beat.probes or beat.overheard or beat.unanswered or beat.kernels_up or beat.stuck
         )
-        has_failed = any(duty.phase == "down" or duty.restart for duty in beat.duties)
-        if of_others or beat.unplugged or beat.refusal or has_failed:
+        if of_others or beat.unplugged or beat.refusal or any(d.restart for d in beat.duties):
             return beat
-        all_move = all(duty.moving and not duty.late for duty in beat.duties)
+        all_move = all(
+            duty.moving and not duty.late and duty.phase != "down" for duty in beat.duties
+        )
         duties = tuple(map(_less_counters if all_move else _less_ages, beat.duties))
         is_long = any(duty.most_still_s >= LONG_STILL_S for duty in beat.duties)
         self._calm = replace(beat, errors=0, wall_ns=0, duties=duties), is_long

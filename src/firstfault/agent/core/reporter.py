@@ -79,6 +79,7 @@ class Reporter:
         self._port_settles_at_s = inf  # when probes have had time to find that it is back
         self.pace = pace
         self.noted: NotedRecord | None = None
+        self.awaits_a_record = False  # of deaths, whose snapshot will tell of every stall here
         self._wanted = ""
         self._turn_at_s = inf  # for a routine report
         self._asked = False
@@ -104,7 +105,7 @@ class Reporter:
 
     @property
     def untold(self) -> Untold:
-        return "" if self.pace.pushes or self._told else self._stall()
+        return "" if self.pace.pushes or self._told or self.awaits_a_record else self._stall()
 
     @property
     def long_stuck(self) -> tuple[str, ...]:
@@ -126,7 +127,8 @@ class Reporter:
 
     def look(self, now_s: float) -> None:
         kind, is_followed = self._stillness.look(now_s), self.is_followed(now_s)
-        if is_followed and (kind or self.untold):
+        is_left_to_it = self.awaits_a_record and now_s >= self._watched_until_s
+        if is_followed and (kind or self.untold) and not is_left_to_it:
             self.want(kind or "stall")
         current = self._supervisor.current
         if self._told and current and not self._stillness.any_stalled:

@@ -102,10 +102,12 @@ class Supervisor:
         self.refused_by_gone += process.progress.refused
         self.changed = True
 
-    def started(self) -> tuple[Started, ...]:
+    def started(self, unrecorded: Collection[int]) -> tuple[Started, ...]:
+        """The next agent must judge anew the ranks whose deaths are `unrecorded`."""
         return tuple(
-            Started(*key, p.ended, p.stopping, p.progress.moved_at_s, p.words.said())
+            Started(*key, ended, p.stopping, p.progress.moved_at_s, p.words.said())
             for key, p in self.processes.items()
+            for ended in [None if p.rank in unrecorded and not p.stopping else p.ended]
         )
 
     def duties(self, now_s: float) -> tuple[Duty, ...]:

@@ -274,8 +274,8 @@ class Triage:
             snapshot = self._reporter.snapshot(now)
         named = str(reading.fields.get("peer", ""))
         peer = next((name for name in (named, named.partition(".")[0]) if name in self.hosts), "")
-        # A cascade reaches every host at once, and the verdict must not queue behind it.
-        hold_s = self._reporter.pace.hold_s if reading.role == "symptom" else 0.0
+        # A cascade or a bug reaches every host at once, and the verdict must not queue behind it.
+        hold_s = self._reporter.pace.hold_s if reading.role in ("symptom", "software") else 0.0
         self._recorder.urgent(
             reading.role, reading.kind, line, now, rank=rank, snapshot=snapshot, peer=peer,
             hold_s=hold_s,

@@ -11,6 +11,7 @@ from itertools import filterfalse, islice
 from math import inf
 from typing import NamedTuple
 
+from firstfault.attribution.bundle import CROWD_HOSTS
 from firstfault.observe.reach import Reach
 from firstfault.observe.roster import Roster
 from firstfault.recovery.state import JobState
@@ -19,6 +20,7 @@ from firstfault.wire.repeats import Spot
 
 CROWD_REPLICAS = 64
 MOST_OF_A_CROWD = 16  # replicas looked at, of those that wait across replicas at one point
+DYING_S = 0.25  # a crowd of deaths is over once so long has taken no other replica
 
 
 class Part(NamedTuple):
@@ -95,11 +97,17 @@ class Heard:
         self._entered_at_s: dict[tuple[int, range], float] = {}
         self._now_s = -inf
         self._kept_parts = 0
+        self._dying_until_s = -inf
         self._generations: object = None  # as of the latest record
 
     def __len__(self) -> int:
         """How many parts are troubled."""
         return sum(map(len, self._standing.values()))
+
+    @property
+    def settles_at_s(self) -> float:
+        """While a crowd dies, each next death would void the regroup, and delay the verdict."""
+        return self._dying_until_s if self._roster.read_to_s >= self._dying_until_s else inf
 
     def take(self, host: str, duties: tuple[Duty, ...], at_s: float) -> bool:
         """Returns whether a member of the view has trouble there, or has just got over it."""
@@ -110,6 +118,8 @@ class Heard:
             if duty.generation != view.generation(duty.replica):
                 continue
             self._parts[duty.replica, host] = Part(host, duty, at_s)
+            if duty.phase == "down" and self._spreads_to(duty.replica):
+                self._dying_until_s = at_s + DYING_S
             # A queued heartbeat may tell of a stillness that ended long ago.
             if duty.phase == "down" or (duty.late and not self._roster.may_be_backlog(host, at_s)):
                 self._note_trouble(host, duty, (duty.step, duty.points), duty.waits_across)
@@ -131,7 +141,7 @@ class Heard:
         (waiting.update if _go_on_waiting(like.duties) else waiting.difference_update)(hosts)
         for index, shared in enumerate(like.duties):
             enters = shared.phase == "training" and shared.view > view.regroup
-            if not (enters or shared.late or self._troubled):
+            if shared.phase == "down" or not (enters or shared.late or self._troubled):
                 continue
             for host, ours in zip(hosts, spots, strict=True):
                 duty = standing[host].duties[index]
@@ -148,6 +158,10 @@ class Heard:
                 if enters:
                     self._note_entry(shared.view, duty, at_s)
         return is_news
+
+    def _spreads_to(self, replica: int) -> bool:
+        is_a_crowd = len(self._standing.get(None, ())) >= CROWD_HOSTS
+        return is_a_crowd and None not in self._troubled.get(replica, {}).values()
 
     def _note_entry(self, view: int, duty: Duty, at_s: float) -> None:
         first = self._state.topology.shard(duty.first_rank)
