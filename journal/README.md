@@ -45,6 +45,7 @@ These twenty decisions shape the product most.
 - [The last wrong verdicts](the-last-wrong-verdicts.md)
 - [Making the rules fast](speed-of-the-rules.md)
 - [Pulled position reports, or pushed ones](pulled-or-pushed-reports.md)
+- [An error on every rank](an-error-on-every-rank.md)
 - [An origin is not a fault](origin-and-fault.md)
 - [One clock for each stall](one-clock-for-each-stall.md)
 - [A starved machine named sound hosts](a-starved-machine.md)

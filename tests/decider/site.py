@@ -12,11 +12,12 @@ from tests.decider.test_transcripts import Script
 
 
 class Site(Script):
-    def __init__(self, spares=2, elastic=True, unheard=(), pp=2, **policy):
+    def __init__(self, spares=2, elastic=True, unheard=(), pp=2, hosts=6, **policy):
         super().__init__()
+        self._scene.job = replace(self._scene.job, hosts=tuple(f"h{n}" for n in range(hosts)))
         pool = tuple(f"spare{n}" for n in range(spares))
         self.job = replace(self._scene.job, spares=pool, elastic=elastic, policy=Policy(**policy))
-        self.job = replace(self.job, pp=pp, dp=6 // pp)
+        self.job = replace(self.job, pp=pp, dp=hosts // pp)
         self._decider = Decider("c0", ("c0",), self.job, self._now())
         self._decider.active = True
         self.state = self._state = self._decider.state

@@ -5,9 +5,12 @@ import sys
 import pytest
 from msgspec.structs import replace
 
-from firstfault.attribution.rules import examine
+from firstfault import records
+from firstfault.attribution import bundle as bundles
+from firstfault.attribution.rules import attribute, examine
 from firstfault.coordinator.backlog import MAX_BATCH_BYTES, Backlog
 from firstfault.coordinator.decider.investigation import Investigation
+from firstfault.evidence.batch import seal
 from firstfault.job.spec import Job
 from tests.attribution.scene import Scene
 from tests.decider.site import Site
@@ -121,3 +124,109 @@ def test_a_record_of_hardware_passes_the_deaths_that_fill_a_front():
     assert not backlog.add("h1", fault("h1"), pressing=True)
     assert backlog.add("h2", fault("h2", "hardware"), pressing=True)
     assert [host for host, _ in backlog.take(2).messages] == ["h2", "h0"]
+
+
+def test_an_unlike_death_takes_its_turn_with_the_crowd_that_fills_a_front():
+    backlog = Backlog()
+    for n in range(100):
+        backlog.add(f"h{n}", fault(f"h{n}"), pressing=True)
+    backlog.add("odd", replace(fault("odd"), kinds={"software/oom_kill": 1}), pressing=True)
+    assert [host for host, _ in backlog.take(3).messages] == ["h0", "odd", "h1"]
+
+
+class Crowded(Site):
+    def __init__(self, **options):
+        super().__init__(**options)
+        self.records, chosen = [], self._decider.on_chosen
+        self._decider.on_chosen = lambda value, now: (
+            self.records.append(records.decode(value).record) or chosen(value, now)
+        )
+
+    def of(self, kind):
+        return [each for each in self.records if isinstance(each, kind)]
+
+    @property
+    def rules(self):
+        return [f.rule for each in self.state.incidents for f in each.verdict.findings]
+
+    @property
+    def scopes(self):
+        return [plan.scope for plan in self.state.plans]
+
+
+DEATHS = {
+    "one error": lambda host: ("exception", ERROR),
+    "a signal": lambda host: ("killed", "signal 9"),
+    "words of their own": lambda host: ("exception", f"KeyError: {host}"),
+}
+
+
+@pytest.mark.parametrize("death", DEATHS)
+def test_a_bundle_holds_no_more_records_as_the_job_grows_and_its_verdict_counts_them_all(death):
+    counts = []
+    for hosts in (300, 600):
+        site = Crowded.training(hosts=hosts)
+        for host in site.job.hosts:
+            site.die(host, *DEATHS[death](host))
+        site.wait(1)
+        (ruling,) = site.of(records.Ruling)
+        bundle = bundles.decode(ruling.bundle)
+        assert (ruling.verdict.hosts, site.scopes) == ((), ["full"])
+        assert f"{hosts} ranks on {hosts} hosts" in ruling.verdict.summary
+        assert attribute(bundle) == ruling.verdict
+        counts.append(len(bundle.events))
+    assert counts[0] == counts[1]
+
+
+@pytest.mark.parametrize("death", ["one error", "a signal"])
+def test_a_third_of_a_large_job_is_restarted_whole_and_once_with_no_host_named(death):
+    site = Crowded.training(hosts=600)
+    for host in site.job.hosts[:200:2]:
+        site.die(host, *DEATHS[death](host))
+    site.wait(10)
+    assert site.rules == ["shared_exception"]
+    assert [plan.replicas for plan in site.state.plans] == [tuple(range(100))]
+
+
+@pytest.mark.parametrize("hosts", [6, 200])
+@pytest.mark.parametrize("odd", [0, -1])
+def test_a_host_that_ran_out_of_memory_among_the_errors_is_named_before_the_restart(hosts, odd):
+    site = Crowded.training(hosts=hosts)
+    for host in site.job.hosts:
+        site.die(
+            host, *(("killed", "oom") if host == site.job.hosts[odd] else ("exception", ERROR))
+        )
+    site.wait(3)
+    assert [x.verdict.hosts for x in site.state.incidents] == [(), (site.job.hosts[odd],)]
+    assert site.scopes == ["full"]
+
+
+def test_a_fatal_record_of_a_host_that_a_crowd_stands_for_is_named_at_once():
+    site = Crowded.training(hosts=200)
+    raises(site, *site.job.hosts[:150])
+    site.wait(0.5)
+    site.post("h149")
+    site.wait(0.25)
+    assert site.state.incidents[-1].verdict.hosts == ("h149",)
+
+
+@pytest.mark.parametrize("hosts", [12, 200])
+def test_an_unlike_error_whose_twins_have_all_died_does_not_hold_the_restart_up(hosts):
+    site = Crowded.training(hosts=hosts)
+    raises(site, *site.job.hosts[2:6])
+    site.die("h0", "exception", "ValueError: other")
+    site.wait(0.25)
+    raises(site, *site.job.hosts[6:])
+    site.wait(0.5)
+    assert (site.rules, site.scopes) == (["shared_exception"], ["full"])
+
+
+def test_a_restart_waits_for_a_rank_that_is_still_exiting_though_its_record_is_left_out():
+    site = Crowded.training(hosts=200)
+    raises(site, *site.job.hosts[:-1])
+    event = site._scene.fault(199, "exception", signature=ERROR)
+    (position,) = event.snapshot.positions
+    shot = replace(event.snapshot, positions=(replace(position, exiting=True),))
+    site._decider.on_batch(seal([replace(event, snapshot=shot)]), site._now())
+    site.wait(1)
+    assert "still exiting" in site.waiting_for and not site.scopes

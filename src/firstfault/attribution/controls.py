@@ -83,7 +83,7 @@ class Controls:
 
     def ask(self, ranks: Sequence[int]) -> None:
         """Asks where a few of these are, of those that may have moved."""
-        moving = [rank for rank in ranks if not self._graph.is_known_still(rank)]
+        moving = [rank for rank in ranks if not self._has_stopped(rank)]
         self.wanted.update(self._facts.hosts(moving[:: max(1, len(moving) // TWINS_ASKED)]))
 
     def ask_twins(self, rank: int) -> None:
@@ -95,9 +95,15 @@ class Controls:
     def may_move(self, ranks: Iterable[int]) -> bool:
         """Whether one of these, which can be asked, has yet to stop, and so may get further."""
         facts = self._facts
-        moving = (rank for rank in ranks if not self._graph.is_known_still(rank))
+        moving = (rank for rank in ranks if not self._has_stopped(rank))
         in_touch = (facts.positions[r] or facts.host(r) not in facts.silences for r in moving)
         return not facts.is_older and any(in_touch)
+
+    def _has_stopped(self, rank: int) -> bool:
+        facts = self._facts
+        if facts.crowded and facts.positions[rank] is None:
+            return facts.topology.replica(rank) in facts.crowded
+        return self._graph.is_known_still(rank)
 
     def waiter(self, rank: int, as_control: bool = False, alike: bool = False) -> Position | None:
         """A rank in the smallest operation that this one owes.

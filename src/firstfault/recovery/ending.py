@@ -169,15 +169,18 @@ class JobEnd:
         state, roster = self._state, self._roster
         if not state.job.elastic and (hosts := failed_hosts(state, roster)):
             return f"a rank on {hostlist.brief(hosts)} has failed"
-        if not self._has_exits and not self._failed_last():
+        if not (last := self._failed_last()) and not self._has_exits:
+            return ""
+        has_finished = self._has_exits or "finished" in roster.phases.values()
+        if not has_finished and not state.replicas.holders <= last.keys():
             return ""
         phases = [
             each
-            for replica in self._finishers(now_s) - self._failed_last().keys()
+            for replica in self._finishers(now_s) - last.keys()
             for each in phases_of(replica, state, roster).items()
         ]
         running = {host for host, phase in phases if phase != "finished"}
-        if not running and (last := self._failed_last()):
+        if not running and last:
             return f"a rank on {hostlist.brief(last.values())} failed after the last step"
         if not running and (replaced := self._cut_short()):
             return f"replica {replaced[0]} was lost after the last step, before its script ended"
@@ -248,9 +251,15 @@ class JobEnd:
         self._unreplaced = {
             replica: (host, step)
             for replica, (host, step) in known.items()
-            if step >= roster.step and {*phases_of(replica, state, roster).values()} != {"finished"}
+            if step >= roster.step and not self._has_finished(replica, host)
         }
         return {replica: host for replica, (host, _) in self._unreplaced.items()}
+
+    def _has_finished(self, replica: int, failed_on: str) -> bool:
+        state, roster = self._state, self._roster
+        if not self._has_exits and roster.phases.get(failed_on) == "down":
+            return False  # spares a look at every host of a job that has died
+        return {*phases_of(replica, state, roster).values()} == {"finished"}
 
     def _lacks_one(self) -> bool:
         """Whether a replica that is out of the view keeps the job from finishing."""

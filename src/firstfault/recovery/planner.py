@@ -340,11 +340,11 @@ class Planner:
 
     def _replace_doubtful(self, placement: Placement, places: list[int]) -> None:
         """Struck roots, and hosts that are in doubt, may stay, but only for want of a spare."""
-        running = [p for p in places if not placement.served(p) <= placement.parked]
         supply, noted = self._supply, self._state.standings.noted
         stuck = self._closings.hosts_waiting("stuck", "absent", "cut")
         for doubtful in (self._roots, stuck, supply.unreachable, supply.away, noted):
-            placement.move(place for place in running if placement.holder(place) in doubtful)
+            theirs = (place for place in places if doubtful and placement.holder(place) in doubtful)
+            placement.move(p for p in theirs if not placement.served(p) <= placement.parked)
 
     def _placement(self, replicas: Set[int]) -> Placement:
         places = places_of(self._topology, replicas)

@@ -3,10 +3,13 @@
 These are other coordinators' wall times, so they may bring a verdict forward, and never a plan.
 """
 
+from itertools import filterfalse
+
 from firstfault import records
 from firstfault.effects import Now
 from firstfault.job.spec import MAX_STALL_LIMIT_S
 from firstfault.job.view import View
+from firstfault.recovery.by_slot import by_slot
 from firstfault.recovery.placement import places_of
 from firstfault.recovery.state import JobState
 
@@ -41,18 +44,32 @@ class Dates:
 
     def unrecorded(self, outlived: dict[str, int], state: JobState) -> tuple[str, ...]:
         """For the next entry, so that coordinators which all restart do not follow these hosts."""
-        news = (outlived.items() & self.left_ns.items()) - self.outlived.items()
-        return tuple(sorted(host for host, _ in news if not state.runs_ranks(host)))
+        news = (outlived.items() & self.idle(state).items()) - self.outlived.items()
+        return tuple(sorted(host for host, _ in news))
+
+    def idle(self, state: JobState) -> dict[str, int]:
+        """Of `left_ns`, those that run no ranks again. After a full restart, nearly all do."""
+        hosts = filterfalse(_runners(state).__contains__, self.left_ns)
+        return {host: self.left_ns[host] for host in hosts}
 
     def out_s(self, host: str, now: Now) -> float:
         return max(0.0, (now.wall_ns - self.sat_out_ns.get(host, now.wall_ns)) / 1e9)
 
 
+@by_slot
+def _runners(state: JobState) -> set[str]:
+    view, places = state.view, places_of(state.topology, state.view.parked)
+    in_doubt = (*state.hosts.halted, *(view.holder(state.job, place) for place in places))
+    idle = set(filterfalse(state.runs_ranks, in_doubt))
+    return state.places.keys() - idle if state.running else set()
+
+
 def ended_by(plan: records.Plan, state: JobState, before: View) -> list[str]:
     """The hosts whose ranks it ends."""
+    parked = set(before.parked)
     return [
         host
         for place in places_of(state.topology, plan.replicas)
-        if any(replica not in before.parked for replica in state.topology.replicas_at(place))
+        if not (parked and state.topology.replicas_at(place) <= parked)
         if (host := before.holder(state.job, place))  # a place that a resize adds had none
     ]

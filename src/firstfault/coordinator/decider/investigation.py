@@ -224,6 +224,7 @@ class Investigation:
             ruled=self._incidents.ruled(),
             precedents=self._incidents.precedents(events),
             answered=open_evidence.answered(events),
+            crowds=open_evidence.crowds(),
             has_finishes=state.replicas.has_finishes,
             proving=self._clocks.proving(roster.timing, now_s),
             leavers=gone,

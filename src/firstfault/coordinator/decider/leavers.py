@@ -27,12 +27,13 @@ class Leavers:
 
     def on_plan(self, plan: Plan, before: View, served: set[str], now_s: float) -> None:
         """The job went on with hosts that are `served`, so only their agents had stalled."""
+        idle = self._dates.idle(self._state)
         for host in ended_by(plan, self._state, before):
-            if host not in served:
+            if host in idle and host not in served:
                 self._left_at_s[host] = now_s
 
     def describe(self, unheard_s: dict[str, float], now: Now) -> tuple[Silence, ...]:
-        now_s, roster, left_ns = now.mono_s, self._roster, self._dates.left_ns
+        now_s, roster, left_ns = now.mono_s, self._roster, self._dates.idle(self._state)
         told = (*self._dates.outlived.items(), *roster.outlived.items())
         outlived = {host: ns for host, ns in told if left_ns.get(host) == ns}
         for host in sorted(h for h in left_ns if h not in roster.beats):  # before it was heard
