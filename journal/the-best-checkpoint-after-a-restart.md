@@ -17,7 +17,6 @@ A checkpoint is written in the background, so it may have no folder yet. The nex
 ## What is left
 
 - Files that were saved in the lost steps stay, unless the same names are saved again. No state knows of them.
-- A file that Lightning saves again under the same name holds the later weights.
-- A rollback after training has ended may find its best removed.
+- A name that was saved again, and a rollback after training, were [mended later](bugs/checkpoints/the-best-file-held-other-weights.md).
 
 Our first test saw no fault, because Lightning takes `val_check_interval=1` for 1.0 when it decides where to save.

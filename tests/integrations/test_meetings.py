@@ -2,14 +2,16 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 
-pytest.importorskip("torch")
+torch = pytest.importorskip("torch")
 
-from firstfault.integrations.meeting_files import MeetingFiles
-from firstfault.integrations.meetings import Meetings, Place, alone
-from firstfault.torch import RefusalError
+from firstfault.integrations.meeting_files import MeetingFiles  # noqa: E402
+from firstfault.integrations.meetings import Meetings, Place, alone  # noqa: E402
+from firstfault.torch import RefusalError  # noqa: E402
+from tests.open_bugs import open_bug  # noqa: E402
 
 
 class Restarts(Exception):
@@ -65,6 +67,43 @@ def test_no_placeholder_passes_for_the_value_of_a_lead_that_is_lost(tmp_path):
             meetings.broadcast(None)
 
     together([replica(tmp_path, own, [1]) for own in (0, 2)], script)
+
+
+@pytest.mark.parametrize(
+    ("before", "placeholder", "value", "is_sent"),
+    [
+        (["a", "b"], None, None, False),
+        ([], [None], [None], False),
+        ([torch.ones(2)], torch.zeros(2), torch.zeros(2), False),
+        (["a", "b"], None, "c", True),
+        (["a", None, "b"], None, None, True),
+        ([], 0, 0, True),
+    ],
+)
+def test_a_new_lead_sends_no_placeholder_though_its_script_has_kept_its_rank(
+    tmp_path, monkeypatch, before, placeholder, value, is_sent
+):
+    def script(meetings, number, value):
+        meetings.keep_readable()
+        meetings.place = lambda: Place("hook", number)
+        try:
+            return meetings.broadcast(value if meetings._leads() else placeholder)
+        except Restarts:
+            return Restarts
+
+    replicas = [replica(tmp_path, own) for own in range(3)]
+    replicas[2].keep_readable()
+    for number, each in enumerate(before):
+        together(replicas, partial(script, number=number, value=each))
+    monkeypatch.setattr(Roll, "lead", 2)
+    found = together(replicas, partial(script, number=9, value=value))
+    assert found == [value if is_sent else Restarts] * 3
+
+
+@open_bug("it is the value that the first lead has often sent")
+def test_nor_a_flag_that_is_seldom_set(tmp_path, monkeypatch):
+    test = test_a_new_lead_sends_no_placeholder_though_its_script_has_kept_its_rank
+    test(tmp_path, monkeypatch, [False], False, False, False)
 
 
 def test_a_late_process_reads_its_hooks_record_or_the_latest_and_old_ones_go(tmp_path):

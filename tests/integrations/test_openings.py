@@ -1,6 +1,7 @@
 """A new lead runs an opening hook again for what rank 0 sets up, and for nothing else."""
 
 import copy
+import logging
 import pickle
 from contextlib import nullcontext
 from types import SimpleNamespace
@@ -83,10 +84,32 @@ def test_a_module_can_be_saved_whole_in_the_epoch_in_which_the_lead_has_changed(
     assert pickle.loads(pickle.dumps(module)).on_epoch_end() == copy.deepcopy(module).began == 1
 
 
-@pytest.mark.xfail(strict=True, reason="the hook opens it again, as it would in a full restart")
 def test_a_log_that_rank_0_has_begun_is_not_emptied_by_a_new_lead(tmp_path):
     rig, log = Rig(), tmp_path / "log.csv"
     rig.openings.run(Meter(), lambda: rig.asks() and log.write_text("step\n"))
     log.write_text("step\n1\n")  # by the first lead
     rig.lead()
     assert log.read_text() == "step\n1\n"
+
+
+@pytest.mark.parametrize("begun", ["step\n1\n", "", None])
+@pytest.mark.parametrize(
+    "opener",
+    [lambda log: log.open("w"), lambda log: logging.FileHandler(log, "w").stream],
+    ids=["plain", "logging"],
+)
+def test_a_new_lead_goes_on_in_it_through_the_file_that_it_keeps_open(tmp_path, opener, begun):
+    rig, log, owner = Rig(), tmp_path / "log.csv", Meter()
+
+    def begin():
+        if rig.asks():
+            owner.file = opener(log)
+            owner.file.write("step\n")
+
+    rig.openings.run(owner, begin)
+    if begun is not None:
+        log.write_text(begun)
+    rig.lead()
+    with owner.file:
+        owner.file.write("2\n")
+    assert log.read_text() == (begun or "step\n") + "2\n"

@@ -171,7 +171,6 @@ def test_a_restart_does_not_load_an_export_that_has_taken_the_place_of_the_jobs(
     assert done.status == 1 and "start_from is now of step 3" in done.output
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the step is recorded")
 def test_nor_does_it_if_the_step_is_the_same(job):
     job = partial(job, flags=["--local-hosts=1"], text=REPLACES)
     job("first", None, "exports")

@@ -15,8 +15,8 @@ held, and the optimizer's rates. The hook may still fill in what is empty. A hoo
 gradient is left alone, as one that changed the model is. Leaving alone each hook that changes
 anything in place would be simpler, but one that also opens a file would then crash the new lead.
 
-**What remains.** What such a hook does outside its owner is done again, as in a full restart. A log
-that it opens with `"w"` begins anew, which an expected failure shows.
+**What remains.** What such a hook does outside its owner is done again, as in a full restart. For a log
+that it opens with `"w"`, see [the next mend](a-new-lead-emptied-the-log.md).
 
 **Cost.** A new lead copies that owner's tensors, other than the model's, to the host, once.
 

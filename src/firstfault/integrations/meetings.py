@@ -19,6 +19,7 @@ import xxhash
 
 from firstfault.integrations.earlier import remove_earlier
 from firstfault.integrations.meeting_files import MeetingFiles
+from firstfault.integrations.placeholders import Placeholders
 from firstfault.torch import RefusalError
 from firstfault.torch.loop.roll import Roll
 
@@ -51,6 +52,7 @@ class Meetings:
         self.place: Callable[[], Place | None] = lambda: BEFORE  # None within a pass
         self._has_begun = self._has_left = self._has_met = False
         self._rounds: defaultdict[str, dict[int, list[str]]] = defaultdict(dict)  # records' names
+        self._placeholders = Placeholders()
         for left in files.folder.glob(f"at.{roll.own}.*"):  # by the process that this one replaces
             left.unlink(missing_ok=True)
 
@@ -61,10 +63,17 @@ class Meetings:
 
     def broadcast(self, value: T) -> T:
         """The lead's, which alone may have worked it out."""
-        leads = self._leads()
-        sent: list[T] | None = self._meet(self._here("a broadcast"), [value] * leads)
+        leads, place = self._leads(), self._here("a broadcast")
+        which = place.hook, len(self._rounds[place.hook].get(place.number, ()))
+        has_it = leads and not (self._has_begun and self._placeholders.is_one(which, value))
+        sent: list[T] | None = self._meet(place, [value] * has_it)
         if sent == [] and self._has_begun:
-            self._roll.restart("the lead was lost before it had broadcast its value")
+            self._roll.restart(
+                "the lead was lost before it had broadcast its value, or a new lead has given its "
+                "placeholder, as it does if the script keeps its rank in a variable"
+            )
+        if sent and not leads:
+            self._placeholders.note(which, value, sent[0])
         return sent[0] if sent and not leads else value
 
     def gather(self, value: T, counts: bool = True, place: Place | None = None) -> list[T]:
@@ -82,6 +91,7 @@ class Meetings:
 
     def keep_readable(self) -> None:
         """At each step."""
+        self._placeholders.has_followed |= self._roll.lead != self._roll.own
         if self._has_met and self._leads():
             self._files.renew(lambda name: "_" in name and not name.startswith("at."))
 

@@ -16,7 +16,7 @@ from typing import Any, NamedTuple, TypeVar
 
 import torch
 
-from firstfault.integrations import contents, world
+from firstfault.integrations import begun_files, contents, world
 from firstfault.integrations.meetings import alone
 from firstfault.integrations.together import Together
 from firstfault.torch.state.randomness import aside
@@ -120,7 +120,7 @@ class Openings:
 def _run_again(
     owner: Any, hook: Callable[[], object], kept: dict[str, Any], keeping: Keeping
 ) -> None:
-    with aside(), alone(), keeping(owner):
+    with aside(), alone(), keeping(owner), begun_files.kept():
         hook()
         vars(owner).update(kept)
 

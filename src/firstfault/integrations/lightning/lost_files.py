@@ -38,6 +38,10 @@ class LostFiles:
         name = xxhash.xxh3_64_hexdigest(os.fsencode(f"{self._together.lineage} {step} {note}"))
         self._together.settle(f"{self._notes_of(first_job)}/{name}", tuple(note))
 
+    def is_ranked(self, path: str) -> bool:
+        """By a metric, so that no later save need ever match it."""
+        return any(e.monitor and path in _ranked(e, 0) for e in self._savers.values())
+
     def is_anothers(self, path: str, first_job: str) -> bool:
         """A file that the job has not saved. A twin that is ahead may have, or a lost step."""
         if not os.path.lexists(path):

@@ -83,6 +83,13 @@ class Foreign:
         self._taken: set[str] = set()
         self._unplaced: set[str] = set()
 
+    @property
+    def identity(self) -> str:
+        """Only its step for another program's folder, which a script may convert at each start."""
+        saved = self._saved
+        is_an_export = saved.data != Path(self._start.folder) and _ANY_DATA.match(saved.data.name)
+        return saved.data.name if is_an_export else str(self._number(_STEP_KEYS))
+
     def course(self) -> Course:
         """At the end of no loop in particular, until `Start` has seen the script's."""
         start = self._start
