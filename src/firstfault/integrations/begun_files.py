@@ -27,7 +27,8 @@ def kept() -> Iterator[None]:
         is_watched = threading.current_thread() is thread and not is_over
         if not (is_anew and is_watched and _has_contents(file)):
             return plain(file, mode, *arguments, **options)
-        handle = plain(file, mode, *arguments, **options, opener=_nowhere)
+        options["opener"] = _nowhere
+        handle = plain(file, mode, *arguments, **options)
         diverted.append((handle, os.path.abspath(file)))
         return handle
 

@@ -3,7 +3,6 @@
 from contextlib import suppress
 
 import msgspec
-import xxhash
 
 from firstfault.job.view import UNSEEN, Checkpoint, View
 from firstfault.rank.disk import Disk, lacks_room, numbered
@@ -174,8 +173,7 @@ class Origins:
             found = self._look()
             before, now = now, (found.by_number, _start_of_job(found, view))
         _, origin = now
-        is_the_last = view.last_folder == xxhash.xxh32_intdigest(bytes(self.root))
-        saved = self.last_saved or (view.restore if is_the_last else None)
+        saved = self.last_saved
         if saved and saved.step and not (origin or _began_afresh(found, view, saved.lineage)):
             raise Unusable(
                 f"an earlier job saved step {saved.step} in {self.root}, which now holds no "

@@ -455,7 +455,7 @@ class Agent:
             self._pulse.checkpoint, self._pulse.checkpoint_folder = None, 0
         self._orders, self._view, self._recorder.slot = orders, orders.view, orders.slot
         if self._job and (not held or held.view != orders.view or held.begun != orders.begun):
-            self._out.append(Announce(self._job, orders.view))
+            self._out.append(Announce(self._job, orders.view, orders.saved))
         self._reporter.learn(orders.view, now.mono_s)
         if released:
             host = self._settings.host
