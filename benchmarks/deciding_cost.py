@@ -31,6 +31,7 @@ from firstfault.effects import Broadcast, Now
 from firstfault.evidence.batch import Batch
 from firstfault.evidence.events import Fault
 from firstfault.job.spec import Timing, slack_for
+from firstfault.job.switches import regular
 from firstfault.observe.beats import decode as decode_beat
 
 FRONTS = 4
@@ -38,10 +39,13 @@ decode = msgspec.msgpack.Decoder(FromHosts).decode
 
 
 class Site:
-    def __init__(self, hosts: int, swaps: int) -> None:
+    def __init__(self, hosts: int, swaps: int, racks_per_pod: int = 0) -> None:
         timing = Timing(STEP_S, 600.0, RESYNC_S, slack_for(hosts))
         self.job, self.now_s = job_of(hosts, 3 * STAGES + swaps, timing), 1000.0
         names = self.job.hosts + self.job.spares
+        if racks_per_pod:
+            switches = regular([self.job.hosts, self.job.spares], STAGES, racks_per_pod)
+            self.job = msgspec.structs.replace(self.job, switches=switches)
         self.crowd = Crowd(self.job, names, self.now_s, self.now.wall_ns)
         self.fronts = [Backlog() for _ in range(FRONTS)]
         self.front_of = {name: self.fronts[crc32(name.encode()) % FRONTS] for name in names}

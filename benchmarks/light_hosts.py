@@ -7,6 +7,7 @@ rank that hangs, waits inside itself, and the job waits for it until it sits out
 
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator
+from heapq import heappop, heappush
 from math import ceil, inf
 from typing import Literal, NamedTuple
 
@@ -18,7 +19,7 @@ from firstfault.evidence.batch import Batch, seal
 from firstfault.evidence.events import Event, Fault
 from firstfault.evidence.positions import Op, Position, Snapshot
 from firstfault.job.channels import group_channel
-from firstfault.job.spec import MIN_STOP_S, Job, Timing
+from firstfault.job.spec import MIN_STOP_S, OUTAGE_S, Job, Timing
 from firstfault.job.topology import Topology
 from firstfault.recovery.sit_out.limits import Limits
 from firstfault.wire.messages import LONG_STILL_S, Ask, Duty, Heartbeat, Late, Orders, Untold
@@ -38,7 +39,8 @@ def job_of(hosts: int, spares: int, timing: Timing) -> Job:
 
 
 class Trouble(NamedTuple):
-    kind: Literal["dead", "hangs", "reads"]  # the last is every rank's wait for storage
+    # A host's death, its GPU's, its port's or a rank's hang, or every rank's wait for storage.
+    kind: Literal["dead", "fatal", "unplugged", "hangs", "reads"]
     hosts: frozenset[str]
     from_s: float
 
@@ -76,12 +78,17 @@ class Crowd:
         self._busy: dict[str, _Host] = {}  # with probes under way
         self._asked: dict[str, _Host] = {}  # for a report
         self._dead: set[str] = set()
+        self._unplugged_at_s: dict[str, float] = {}
+        self._records: list[tuple[float, str, Fault | None]] = []  # a heap of those to be made
         self._stuck: dict[tuple[int, int], tuple[Trouble, int, int]] = {}  # by replica, generation
         self._stalled_at_s = self._storm_from_s = inf
 
     def say(self, now_s: float) -> Iterator[Said]:
         """All that is due. If the caller is over a period late, each host beats only once."""
         self._advance(now_s)
+        while self._records and self._records[0][0] <= now_s:
+            _, name, fault = heappop(self._records)
+            yield name, self.report(name, now_s, fault)
         due = int((now_s - self._born_s) / self.job.timing.heartbeat_s * len(self._turns))
         first, self._beaten = max(self._beaten, due - len(self._turns)), due
         beating = {
@@ -129,6 +136,7 @@ class Crowd:
             view,
             99.0,
             tuple(self._position(host, ranks, n) for n in range(RANKS)) if ranks else (),
+            now_s - self._unplugged_at_s[name] if name in self._unplugged_at_s else None,
             probes=host.prober.results(now_s) if host.prober else (),
             watched_s=now_s - self._born_s,
         )
@@ -144,6 +152,10 @@ class Crowd:
             trouble = self.troubles.pop(0)
             self._storm_from_s = trouble.from_s
             self._dead |= trouble.hosts if trouble.kind == "dead" else set()
+            for name in filter(self.hosts.__contains__, trouble.hosts):
+                self._note(trouble, name)
+            if trouble.kind == "unplugged":
+                self._unplugged_at_s |= dict.fromkeys(trouble.hosts, trouble.from_s)
             self._stalled_at_s = trouble.from_s if trouble.kind == "reads" else inf
             passes = int(min(trouble.from_s - self.stepped_at_s, STEP_S - REDUCE_S) / PASS_S)
             for replica in {places[host] // STAGES for host in trouble.hosts}:
@@ -155,13 +167,20 @@ class Crowd:
             self.stepped_at_s += STEP_S + (ceil(late_s) if late_s > 0.5 else 0)
             self.step += 1
 
+    def _note(self, trouble: Trouble, name: str) -> None:
+        if trouble.kind == "fatal":
+            heappush(self._records, (trouble.from_s, name, Fault("device")))
+        for after_s in (0.0, OUTAGE_S + 0.01) if trouble.kind == "unplugged" else ():
+            heappush(self._records, (trouble.from_s + after_s, name, None))
+
     def _ranks(self, host: _Host, now_s: float) -> _Ranks | None:
         if host.place is None:
             return None
         replica = host.place // STAGES
         if stuck := self._stuck.get((replica, host.generation)):
             trouble, step, passes = stuck
-            doing: Doing = "hangs" if host.name in trouble.hosts else "waits"
+            is_root = host.name in trouble.hosts and trouble.kind != "unplugged"
+            doing: Doing = "hangs" if is_root else "waits"
             return _Ranks(doing, step, passes, now_s - trouble.from_s)
         if not host.orders.view.trains(replica):
             is_ready = now_s - host.started_s > RESYNC_S
@@ -249,13 +268,15 @@ class Crowd:
         standing = orders.slot, host.reported, duty and duty.phase, is_stalled, untold
         standing += (ranks[:3], bisect_right(self._news_s, ranks.still_s)) if is_late else ()
         host.number, host.standing = host.number + (standing != host.standing), standing
-        number = 0 if probes or unanswered or up else host.number
+        unplugged = host.name in self._unplugged_at_s
+        number = 0 if probes or unanswered or up or unplugged else host.number
         return Heartbeat(
             1, orders.slot, orders.begun, host.reported, (duty,) if duty else (), True,
             errors=int(LINES_PER_S * max(0.0, min(now_s - self._storm_from_s, 60.0))),
             ledger=orders.ledger, probes=probes, unanswered=unanswered, untold=untold,
             calm=0 if is_late else number, still=number if is_late else 0, kernels_up=up,
             mark=orders.mark, wall_ns=self._zero_ns + int(now_s * 1e9), epoch=orders.view.epoch,
+            unplugged=unplugged,
         )  # fmt: skip
 
     def _answer(self, host: _Host, ask: Ask, now_s: float) -> None:
@@ -291,7 +312,7 @@ class Crowd:
             return False
         before, has_news = (prober.silent, shaker.unanswered), prober.tick(now_s)
         shaker.tick(now_s)
-        for sent in (each for each in host.out if each.to not in self._dead):
+        for sent in (each for each in host.out if self._is_open(host.name, each.to)):
             if isinstance(sent, Datagram):
                 has_news |= prober.on_response(sent.to, "answered", now_s)
             elif isinstance(sent, Handshake):
@@ -300,3 +321,6 @@ class Crowd:
         if has_news:
             self._asked[host.name] = host
         return before != (prober.silent, shaker.unanswered)
+
+    def _is_open(self, *ends: str) -> bool:
+        return self._dead.isdisjoint(ends) and self._unplugged_at_s.keys().isdisjoint(ends)

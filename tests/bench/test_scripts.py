@@ -21,6 +21,7 @@ SMALL = {
     "long_ledger": ("5000", ""),
     "many_posts": ("200", ""),
     "megatron_step": ("--ranks 2 --sequences 1 --steps 5 --rounds 1", "megatron"),
+    "overlapping_faults": ("256 --faults 4 --slowdown 0", ""),
     "replicas": ("--replicas 2 --idle 0.05 --steps 2", "torch"),
     "restart": ("200", ""),
     "seal": ("0.01", "torch"),
