@@ -19,13 +19,8 @@ TOGETHER_S = 1.0
 
 def idle_neighbours(case: Case) -> Results:
     """Nothing waits for a spare, so only a probe shows whether its switch still works."""
-    facts, off = case.facts, case.reach.may_be_off
-    if len(off) < 2:
-        return
-    fabric = facts.topology.fabric
-    running = [host for host in facts.places if host not in off and facts.is_running(host)]
-    for switch in fabric.enclosing(off, running):
-        yield Need(neighbours=fabric.under(switch).difference(off))
+    for switch in case.reach.may_be_dark:
+        yield Need(neighbours=case.facts.topology.fabric.under(switch) - case.reach.may_be_off)
 
 
 def above(case: Case, away: Collection[str]) -> tuple[str, ...]:
@@ -51,7 +46,7 @@ def _clearing(case: Case, gone: Collection[str]) -> Iterator[str]:
     yield from (host for host in gone if (shot := facts.snapshots.get(host)) and shot.noted)
     named = (host for each in facts.bundle.ruled if each.away for host in each.hosts)
     off = {*gone, *reach.may_be_off, *(host for host in named if not reach.responds(host))}
-    yield from (host for host in facts.places if host not in off and facts.is_running(host))
+    yield from case.reach.running_beside(gone, off)
     for host, results in reach.probes.items():
         answers = (by for by, p in results.items() if p.result != "silent" or p.kernel_answers)
         if host not in gone and any(by not in gone for by in answers):

@@ -54,11 +54,17 @@ class Topology:
         return [self.rank(replica, shard) for shard in range(self.shards)]
 
     def replicas_at(self, place: int) -> set[int]:
-        return {self.replica(rank) for rank in self.ranks_at(place)}
+        ranks = self.ranks_at(place)
+        if ranks and self.width % self.job.ranks_per_host == 0:  # spares a look at every rank
+            return {self.replica(ranks[0])}
+        return {self.replica(rank) for rank in ranks}
 
     def places_of(self, replica: int) -> list[int]:
         per_host, places = self.job.ranks_per_host, set[int]()
-        for stage in range(self.job.pp):  # a stage's ranks are consecutive in either layout
+        if self._replica_major:  # all its ranks are consecutive
+            first = replica * self.shards
+            return list(range(first // per_host, (first + self.shards - 1) // per_host + 1))
+        for stage in range(self.job.pp):  # a stage's ranks are
             first = self.rank(replica, stage * self.width)
             places.update(range(first // per_host, (first + self.width - 1) // per_host + 1))
         return sorted(places)

@@ -128,7 +128,8 @@ class StalledHealing:
 
     def _hosts_down(self, replica: int) -> list[str]:
         """An exit counts in whichever view it is reported, as a rank that heals acts in none."""
-        beats, current = self._roster.beats, (replica, self._state.view.generation(replica))
+        view = self._state.view
+        beats, current = self._roster.beats.standing, (replica, view.generation(replica))
         return [
             host
             for host in self._phases(replica)

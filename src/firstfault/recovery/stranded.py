@@ -16,7 +16,7 @@ from firstfault.job import hostlist
 from firstfault.observe.roster import Roster
 from firstfault.recovery.by_slot import pool_of
 from firstfault.recovery.state import JobState
-from firstfault.recovery.witnesses import witnesses
+from firstfault.recovery.witnesses import training_hosts
 from firstfault.wire.messages import Ask
 
 WITNESSES = 3
@@ -39,24 +39,28 @@ class StrandedSpares:
     def look(self, doubted: Collection[str], now_s: float) -> list[Send]:
         """A host that is `doubted` is no witness."""
         state, roster = self._state, self._roster
-        spares = [host for host in pool_of(state) if host in roster.beats] if state.running else []
+        pool = pool_of(state) if state.running else ()
+        spares = list(filter(roster.beats.standing.__contains__, pool))
         if not spares:
             self._roster.stranded, self._known_by_s = set(), {} if state.running else None
             return []
-        heard, they_train = witnesses(state, roster, now_s)
-        sound = list(filterfalse(set(doubted).__contains__, heard)) if they_train else []
+        unfit = roster.out_of_touch(state.known, now_s).union(doubted)
+        training = training_hosts(state)
         earlier = self._known_by_s
         due_s = -inf if earlier is None else now_s + 2 * roster.timing.settle_s
         known_by_s = self._known_by_s = {host: (earlier or {}).get(host, due_s) for host in spares}
-        beats = [roster.beats[host] for host in filter(roster.shaking_hands.__contains__, sound)]
+        shaking = filter(training.__contains__, roster.shaking_hands - unfit)
+        beats = [roster.beats.standing[host] for host in shaking]
         missed = Counter(host for beat in beats for host in beat.unanswered)
         answered = Counter(host for beat in beats for host in beat.kernels_up)
         self._roster.stranded = {
             host
             for host in spares
+            if host in missed or now_s < known_by_s[host]
             if missed[host] > answered[host] or (now_s < known_by_s[host] and not answered[host])
         }
-        if not sound or now_s - self._asked_at_s < roster.timing.settle_s / 2:
+        is_due = now_s - self._asked_at_s >= roster.timing.settle_s / 2
+        if not (is_due and (sound := list(filterfalse(unfit.__contains__, training)))):
             return []
         self._asked_at_s = now_s
         return _handshakes(sound, spares)

@@ -1,8 +1,9 @@
 """Which hosts a plan could use right now, by the ledger and by what this coordinator hears."""
 
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from functools import partial
+from itertools import filterfalse
 
 from firstfault.effects import Now, Send
 from firstfault.job.spec import Job
@@ -51,7 +52,7 @@ def being_checked(state: JobState, roster: Roster, now_s: float) -> list[str]:
     """Holders that the job waits for, and whose ranks start once their health checks end."""
     return [
         host
-        for host in sorted(roster.idle.intersection(state.places))
+        for host in sorted(state.places.keys() & (roster.idle & roster.unhealthy))
         if (beat := roster.beats[host]).begun == state.begun and not beat.healthy
         if any(map(state.view.trains, state.replicas_on([host])))
         if roster.is_heard(host, now_s) and not is_unfit(host, state.job, state, roster, now_s)
@@ -81,42 +82,50 @@ class Supplies:
 
     def idle(self, now: Now) -> list[str]:
         """The spares that are ready, in no order of preference."""
-        state, roster = self._state, self._roster
-        pool = (host for host in pool_of(state) if host not in self._stranded)
-        return [host for host in pool if roster.is_ready_spare(host, state, state.job, now.mono_s)]
+        pool = filterfalse(self._roster.stranded.__contains__, pool_of(self._state))
+        return self._roster.ready_spares(pool, self._state, now.mono_s)
 
     def apart(self, hosts: list[str], holders: Collection[str] = ()) -> list[str]:
         """Those that may have places beside each other and the `holders`, despite dead paths."""
         return self._paths.usable(hosts, self._state.hosts.paths, holders)
 
-    def at(self, now: Now) -> Supply:
-        state, roster, now_s, ready = self._state, self._roster, now.mono_s, self.idle(now)
-        unheard = roster.missed_by_all(state, now_s)
-        used = _listed(state)
+    def spares(self, now: Now, unheard: Collection[str] | None = None) -> list[str]:
+        """Those that a plan could use, the best first."""
+        state, ready, used = self._state, self.idle(now), _listed(self._state)
+        unheard = self._roster.missed_by_all(state, now.mono_s) if unheard is None else unheard
         returned, struck = state.standings.returned_at_ns, state.standings.strikes
         tested = state.hosts.diagnoses.is_testing
         ready.sort(key=lambda h: (h in unheard, h in returned, h in struck, tested(h), h in used))
-        ready = self.apart(ready, state.places)
+        return self.apart(ready, state.places)
+
+    def at(self, now: Now) -> Supply:
+        state, roster, now_s = self._state, self._roster, now.mono_s
+        unheard = roster.missed_by_all(state, now_s)
         # This coordinator may have heard less than the ledger holds, and earlier ones get pruned.
         checkpoint = max(filter(None, (roster.checkpoint, state.checkpoint)), default=None)
-        # A host with no ranks is in `idle`, and one with a rank that has ended is in `phases`.
-        resting = [h for h in (*roster.idle, *roster.phases, *roster.leaving) if h in state.places]
+        doubted = roster.broken | roster.leaving | roster.failed_a_test
+        resting = self._resting(doubted if roster.all_run(state.job, state) else roster.beats)
         awaited = () if state.has_ever_trained or has_begun(state, roster) else unheard
         return Supply(
-            ready,
+            self.spares(now, unheard),
             unheard,
             checkpoint,
             lost_together=roster.lost_together(now_s),
             passed_over=roster.passed_over,
             wall_ns=now.wall_ns,
             unfit={host for host in resting if is_unfit(host, state.job, state, roster, now_s)},
-            unready={host for host in resting if not roster.beats[host].healthy},
+            unready=set(self._resting(roster.unhealthy)),
             dead=set(self._parts_that_are("down", "terminated")),
             finished=self.finished(),
             unstarted={host for host in awaited if owes_ranks(host, state, roster)},
             ended=self._ended_writers(now_s),
             unseen=partial(self.lookouts.unseen, now_s),
         )
+
+    def _resting(self, hosts: Iterable[str]) -> list[str]:
+        """The holders among them that have no ranks, or one that does not train, or that leave."""
+        roster, placed = self._roster, filter(self._state.places.__contains__, hosts)
+        return [h for h in placed if h in roster.idle or h in roster.phases or h in roster.leaving]
 
     def finished(self) -> set[int]:
         """The replicas of which every script has run to its end."""
@@ -130,7 +139,7 @@ class Supplies:
         return Counter(
             duty.replica
             for host in roster.phases
-            for duty in roster.beats[host].duties
+            for duty in roster.beats.standing[host].duties
             if duty.phase in phases and duty.generation == view.generation(duty.replica)
         )
 

@@ -15,17 +15,18 @@ def witnesses(state: JobState, roster: Roster, now_s: float) -> tuple[list[str],
     others count only while there is no such host, and then even those that wait to return do.
     """
     unfit = roster.out_of_touch(state.known, now_s)
-    holders = list(filterfalse(unfit.__contains__, _training_hosts(state)))
+    holders = list(filterfalse(unfit.__contains__, training_hosts(state)))
     return holders or sorted(filterfalse(unfit.__contains__, state.known)), bool(holders)
 
 
 @by_slot
-def _training_hosts(state: JobState) -> list[str]:
-    view, holders = state.view, dict(state.places) if state.running else {}
+def training_hosts(state: JobState) -> dict[str, None]:
+    """By name."""
+    view, holders = state.view, dict.fromkeys(sorted(state.places) if state.running else ())
     for place in places_of(state.topology, {*view.healing, *view.parked}):
         if not any(map(view.trains, state.topology.replicas_at(place))):
             holders.pop(view.holder(state.job, place), None)
     for hosts in (state.aside, *(each.verdict.hosts for each in state.held())):
         for host in hosts:
             holders.pop(host, None)
-    return sorted(holders)
+    return holders

@@ -31,6 +31,7 @@ class HostClocks:
         self._late_since_s: dict[str, float] = {}
         # By host, and then by agent and number, oldest first: the setting's `after`, and its zero.
         self._settings: dict[str, dict[tuple[int, int], tuple[int, int]]] = {}
+        self._were_set: set[str] = set()  # those that have ever had more than one
         self._unrecorded: set[str] = set()
         self._gaps: dict[
             str, tuple[float, float]
@@ -61,8 +62,13 @@ class HostClocks:
             self._late_since_s.pop(host, None)
 
     def ahead_s(self, now: Now) -> dict[str, float]:
-        gaps_ns = ((host, self._ahead_ns(host, now)) for host in self._zeros)
-        return {host: round(gap / 1e9, 3) for host, gap in gaps_ns if abs(gap) > NOTABLE_NS}
+        own_ns = now.wall_ns - int(now.mono_s * 1e9)
+        least_ns, most_ns = own_ns - NOTABLE_NS, own_ns + NOTABLE_NS
+        return {
+            host: round((zero_ns - own_ns) / 1e9, 3)
+            for host, (zero_ns, _) in self._zeros.items()
+            if not least_ns <= zero_ns <= most_ns
+        }
 
     def skew_ns(self, host: str, other: str) -> int:
         """How far the first one's clock is ahead; 0 unless both have been heard."""
@@ -72,7 +78,7 @@ class HostClocks:
     def readings(self, now: Now, hosts: Iterable[str] = ()) -> dict[str, tuple[Reading, ...]]:
         """For each host, or each of `hosts`, whose clock has read otherwise than it does now."""
         found, own_ns = {}, now.wall_ns - int(now.mono_s * 1e9)
-        for host in hosts or self._settings:
+        for host in hosts or sorted(self._were_set):
             if len(settings := self._settings[host]) > 1:
                 *earlier, last = ((*key, *each) for key, each in settings.items())
                 zero_ns = self._zeros[host][0]
@@ -103,7 +109,8 @@ class HostClocks:
 
     def forget_earlier_settings(self) -> None:
         self._gaps = {}
-        for host, settings in self._settings.items():
+        for host in self._were_set:
+            settings = self._settings[host]
             while len(settings) > 1 and host not in self._unrecorded:
                 del settings[next(iter(settings))]
 
@@ -129,6 +136,8 @@ class HostClocks:
             former = setting.former_after, zero_ns - int(setting.by_s * 1e9)
             settings.setdefault((agent, setting.number - 1), former)
         settings[key] = setting.after, zero_ns
+        if len(settings) > 1:
+            self._were_set.add(host)
         while len(settings) > MAX_SETTINGS:
             del settings[next(iter(settings))]
         return True
