@@ -28,13 +28,14 @@ replica is not admitted, and that path is probed for as long.
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
+from functools import cache
 from itertools import chain, filterfalse, islice
 from math import inf
-from zlib import crc32
 
 from firstfault.effects import Send
 from firstfault.evidence.positions import Probe
 from firstfault.observe.late_agents import ANY, LateAgents, Slack
+from firstfault.observe.panels import Panels
 from firstfault.observe.polls import WITNESSES_NEEDED, Poll
 from firstfault.observe.probings import Probings
 from firstfault.observe.recorded import Recorded
@@ -48,7 +49,6 @@ OVERDUE_BEATS = 1.5  # probing starts this many periods after a host's last hear
 WITNESSES = 3  # one more than are needed
 PANEL = 16  # witnesses of a host that is heard; in a small job, that is all the others
 MAX_TARGETS = 256  # at a time; more would bury a coordinator that is merely behind
-MAX_TRIES = 64  # hosts looked at for each witness
 STUCK_SETTLES = 2  # by then probes have found any cut, and TCP has tried four times or more
 ROUNDING_S = 1e-8  # so that a look at `wake_at` finds the host that it is for
 STEPS_TO_SERVE = 2  # the first may have been decided before the host fell silent
@@ -67,7 +67,8 @@ class Reach:
         self._late, self._now_s = LateAgents(), 0.0
         self._slack = Slack()
         self._unplugged: dict[str, bool] = {}  # whether it has been out of the view since
-        self._probes = Probings()
+        self._probes, self._panels = Probings(), Panels(state)
+        self._in_the_view: tuple[int, dict[str, bool]] = -1, {}  # as of that slot
         self._unanswered: dict[str, tuple[str, ...]] = {}  # by the host that sends them
         self._asked: set[str] = set()  # targets, since the asks were last renewed
         self._renewed_at_s = -inf
@@ -261,9 +262,9 @@ class Reach:
     def _polls(
         self, hosts: list[str], failed: dict[str, dict[str, float]], passed: _Passed
     ) -> dict[str, Poll]:
-        known, polls = list(self._state.known) if hosts else [], {}
+        polls = {}
         for host in islice(dict.fromkeys(hosts), MAX_TARGETS):
-            panel = set(self._witnesses(host, known, PANEL))
+            panel = set(self._witnesses(host, PANEL))
             voters, side = {host, *panel}, {host, *panel.intersection(passed.get(host, ()))}
             placed = {each for each in voters if each in self._state.places}
             polls[host] = Poll(voters, placed, side, panel.intersection(failed.get(host, ())))
@@ -297,24 +298,29 @@ class Reach:
 
     def _trains(self, host: str) -> bool:
         state = self._state
-        is_in_the_view = any(map(state.view.trains, state.replicas_on([host])))
-        return is_in_the_view and not state.has_finished(host)
+        if self._in_the_view[0] != state.slot:
+            self._in_the_view = state.slot, {}
+        if host not in (known := self._in_the_view[1]):
+            is_in_the_view = any(map(state.view.trains, state.replicas_on([host])))
+            known[host] = is_in_the_view and not state.has_finished(host)
+        return known[host]
 
     def _failed(self) -> dict[str, dict[str, float]]:
         """Each host's failed probes, by prober, with their ages."""
         failed: dict[str, dict[str, float]] = {}
+        is_a_witness, may_be_late = cache(self._is_a_witness), cache(self._may_be_late)
         for prober, probe in self._probes.silent():
-            if prober not in self._unplugged and not self._may_be_late(prober, probe):
+            is_sound = prober not in self._unplugged and is_a_witness(prober)
+            if is_sound and not may_be_late(probe.host, probe.kernel_answers):
                 failed.setdefault(probe.host, {})[prober] = probe.for_s
         return failed
 
-    def _may_be_late(self, prober: str, probe: Probe) -> bool:
-        """Whether a late agent at either end would explain a failed ping."""
-        if self.is_heard(target := probe.host) and probe.kernel_answers:
+    def _may_be_late(self, target: str, kernel_answers: bool) -> bool:
+        """Whether its late agent would explain a failed ping."""
+        if kernel_answers and self.is_heard(target):
             return True
         has_just_woken = self._late.has_just_woken(target, self._roster.timing, self._now_s)
-        is_late = has_just_woken or self._is_overdue(target) or self._may_be_asleep(target)
-        return is_late or not self._is_a_witness(prober)
+        return has_just_woken or self._is_overdue(target) or self._may_be_asleep(target)
 
     def _is_a_witness(self, host: str) -> bool:
         is_behind = self._late.may_be_behind(host, self._roster.timing, self._now_s)
@@ -417,12 +423,11 @@ class Reach:
         if now_s - self._renewed_at_s >= self._roster.timing.settle_s / 2:
             self._renewed_at_s, self._asked = now_s, set()
         due = [host for host in targets[:MAX_TARGETS] if host not in self._asked]
-        hosts = list(self._state.known) if due else []
         checks, handshakes = defaultdict[str, list[str]](list), defaultdict[str, list[str]](list)
         for target in due:
-            for witness in self._witnesses(target, hosts, PANEL) if target in polls else ():
+            for witness in self._witnesses(target, PANEL) if target in polls else ():
                 checks[witness].append(target)
-            witnesses = list(self._witnesses(target, hosts, WITNESSES))
+            witnesses = list(self._witnesses(target, WITNESSES))
             for witness, control in zip(witnesses, witnesses[1:] + witnesses[:1], strict=True):
                 checks[witness] += [target] if target in probed and target not in polls else []
                 if control != witness and target not in self.reached and target not in polls:
@@ -433,15 +438,12 @@ class Reach:
             for witness in checks
         ]
 
-    def _witnesses(self, target: str, hosts: list[str], count: int) -> Iterator[str]:
-        """They are spread over the job, and every coordinator picks the same ones."""
-        start, stride = crc32(target.encode()), max(1, len(hosts) // count)
-        offsets = (leg * stride + n for n in range(MAX_TRIES) for leg in range(count))
+    def _witnesses(self, target: str, count: int) -> Iterator[str]:
         taken = {target}
-        for host in (hosts[(start + offset) % len(hosts)] for offset in offsets):
+        for host in self._panels.candidates(target, count):
             unfit = host in self.cut_off or host in self._unplugged or host in self._state.aside
             if host not in taken and self.is_heard(host) and not unfit:
                 taken.add(host)
                 yield host
-                if len(taken) > min(count, len(hosts) - 1):
+                if len(taken) > min(count, len(self._state.known) - 1):
                     return

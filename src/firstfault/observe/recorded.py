@@ -20,6 +20,7 @@ class Recorded(Protocol):
     job: Job
     topology: Topology
     running: bool
+    slot: int
 
     @property
     def view(self) -> View: ...
