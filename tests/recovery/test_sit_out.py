@@ -464,3 +464,15 @@ def test_a_replica_stays_while_it_waits_for_a_twin_that_has_not_come(point):
         site.rank(2 + rank, 0, between_steps=True)
         site.rank(4 + rank, point, "across", for_s=10.0, needed_s=None)
     assert 0 not in site.after(10.0)
+
+
+@pytest.mark.parametrize(
+    ("record", "out"),
+    [(records.SitOut((3,), "a test"), (1,)), (records.Regroup("a test", b""), ())],
+)
+def test_twins_that_have_yet_to_follow_a_drop_still_show_that_a_rank_has_stopped(record, out):
+    site = Site()
+    site.rank(2, HERE, "idle", for_s=4.0, needed_s=1.0)
+    site.record(record)
+    assert site.after() == out
+    assert site.after(4.0) == ()

@@ -12,7 +12,8 @@ stall is over, so no report that the rules see is stale.
 | The rest | Only if the answers so far lead nowhere, and then some at a time |
 
 Answers that are on their way count against these limits. A coordinator that is behind does not
-ask the rest: the stall may be over, and their answers would keep it behind.
+ask the rest: the stall may be over, and their answers would keep it behind. Nor does one ask
+them soon after a regroup, which ends the waits that it was for.
 """
 
 from collections import deque
@@ -35,7 +36,7 @@ class Pull:
         self._state, self._open_evidence = state, open_evidence
         self._ends: dict[str, None] = {}  # each in the order in which they were heard
         self._waits: dict[str, None] = {}
-        self._untold_since_s = inf
+        self._untold_since_s, self._regroup = inf, -1
         self.changes = 0  # to `untold`
 
     @property
@@ -67,6 +68,8 @@ class Pull:
         if not (self._first(chain(ends, waits), 1, now_s) and self._state.running):
             self._untold_since_s = inf
             return []
+        if self._regroup != self._state.view.regroup:
+            self._regroup, self._untold_since_s = self._state.view.regroup, inf
         self._untold_since_s = min(self._untold_since_s, now_s)
         out = self._out_of_the_view()
         asked = [host for host in out if host in ends or host in waits]

@@ -11,6 +11,7 @@ from typing import Literal
 RULES_FACTOR, LOOK_FACTOR = 3, 2  # each rests this many times as long as it took
 SHORT_LOOK_FACTOR, SHORT_REST_S = 9, 0.1  # or this many, as far as that delays a sit-out little
 BEHIND_FACTOR, BEHIND_REST_S = 9, 1.0  # the rules, while what they would need has yet to be read
+BEHIND_S = 0.25  # with so much to read, a record does not end their rest
 LONG_S = 0.04  # half of what a proposer may be quiet for before it is outbid
 BUSY_FOR_S = 3.0  # after a long piece of work, the next is expected to be long too
 
@@ -42,6 +43,15 @@ class Rests:
 
     def end(self, now_s: float) -> None:
         self.rules_from_s = now_s
+
+    def after_a_record(self, now_s: float, behind_s: float, has_overtaken_a_sit_out: bool) -> None:
+        """Records come in runs, in which neither reading nor a sit-out may starve."""
+        if behind_s > BEHIND_S and not has_overtaken_a_sit_out:
+            self.shorten()
+        else:
+            self.end(now_s)
+        if has_overtaken_a_sit_out:
+            self.look_from_s = now_s
 
     def is_busy(self, now_s: float) -> bool:
         return now_s - self._long_at_s < BUSY_FOR_S

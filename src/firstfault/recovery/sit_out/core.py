@@ -38,6 +38,7 @@ from firstfault.recovery.replicas import State
 from firstfault.recovery.sit_out.company import Company
 from firstfault.recovery.sit_out.heard import Heard, Part, Trouble, Troubles
 from firstfault.recovery.sit_out.limits import Limits, widened_s
+from firstfault.recovery.sit_out.regroups import Regroups
 from firstfault.recovery.sit_out.shadows import A_SHADOW, LAGS, Shadows
 from firstfault.recovery.sit_out.twins import Twins
 from firstfault.recovery.state import JobState
@@ -69,7 +70,8 @@ class SitOuts:
         self.reach, self.apart = self._reach, self._reach.apart
         self._heard = Heard(state, roster, self._reach)
         self.company, self._shadows = Company(state, roster), Shadows(state, roster, self._heard)
-        self._limits, self._twins = Limits(roster.timing), Twins(state, self._heard)  # of a look
+        self._limits = Limits(roster.timing)  # of a look, as are the twins
+        self._twins, self._regroups = Twins(state, self._heard, 0), Regroups(state)
         self._has_news = False
         self._looked_at_s = self._most_suspended_at_s = -inf
         self._behind: tuple[int, int, float] | None = None  # a replica, its step, and since when
@@ -84,7 +86,11 @@ class SitOuts:
         due_s = -inf if self._has_news else self._reach.wake_at
         if self._shadows.on_trial:  # calm heartbeats show when it has begun
             due_s = min(due_s, self._looked_at_s + self._roster.timing.heartbeat_s / 2)
-        return max(due_s, self._looked_at_s + rest_s)
+        return max(due_s, self._looked_at_s + rest_s, self._heard.settles_at_s)
+
+    @property
+    def has_causes(self) -> bool:
+        return bool(self._causes)
 
     def hear(self, host: str, beat: Heartbeat, now_s: float) -> bool:
         """Returns whether it calls for a look."""
@@ -105,6 +111,7 @@ class SitOuts:
         """The state has changed, so whatever was concluded from the last one is void."""
         self._reach.expect(self._state.places, now_s)
         self._heard.on_record(now_s)
+        self._regroups.on_record(now_s)
         self._shadows.on_record()
         self._causes, self._has_news = {}, True
         state, view = self._state, self._state.view
@@ -116,7 +123,8 @@ class SitOuts:
     def look(self, now_s: float) -> list[Send]:
         """Works out who should sit out. Returns the asks for the probes that would tell more."""
         self._looked_at_s, self._has_news = now_s, False
-        self._limits, self._twins = Limits(self._roster.timing), Twins(self._state, self._heard)
+        self._limits = Limits(self._roster.timing)
+        self._twins = Twins(self._state, self._heard, self._regroups.binding(now_s))
         asks = self._reach.look(now_s) + self.company.look(now_s)
         self._causes = self._find(self._heard.troubles(now_s))
         return asks

@@ -24,8 +24,9 @@ class _Shard(NamedTuple):
 
 
 class Twins:
-    def __init__(self, state: JobState, heard: Heard) -> None:
-        self._state, self._heard = state, heard
+    def __init__(self, state: JobState, heard: Heard, from_view: int) -> None:
+        """A twin has a say once it has acted in that view."""
+        self._state, self._heard, self._from_view = state, heard, from_view
         self._shards: dict[int, _Shard] = {}
         self._shared: dict[tuple[int, tuple[int, ...]], _Shard] = {}  # less their spots
         self._parts: dict[int, list[tuple[Duty, int]]] = {}  # by the first shard of their hosts
@@ -136,7 +137,7 @@ class Twins:
         key = first, tuple([duty.replica for duty, _ in twins])
         if (shared := self._shared.get(key)) is None:
             shared = self._shared[key] = _shared(
-                [d for d, _ in twins if _has_a_say(self._state, d)]
+                [d for d, _ in twins if _has_a_say(self._state, d, self._from_view)]
             )
         spots = [_spot(duty, rank) for duty, rank in twins if duty.replica in shared.replicas]
         return shared._replace(spots=sorted(spots))
@@ -151,9 +152,9 @@ def _shared(duties: list[Duty]) -> _Shard:
     return _Shard([], {duty.replica for duty in duties}, lulls_s, usual_s)
 
 
-def _has_a_say(state: JobState, duty: Duty) -> bool:
+def _has_a_say(state: JobState, duty: Duty, from_view: int) -> bool:
     has_joined_late = duty.replica in state.replicas.unproven and state.view.under_way
-    return duty.view >= state.view.regroup and duty.phase != "down" and not has_joined_late
+    return duty.view >= from_view and duty.phase != "down" and not has_joined_late
 
 
 def _spot(duty: Duty, rank: int) -> Spot:
