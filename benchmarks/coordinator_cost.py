@@ -21,7 +21,7 @@ from msgspec.structs import replace
 from benchmarks import crowded_cluster
 from benchmarks.crowded_cluster import CONNECTING_HOSTS, SLOT_S, TOLD, Watch, site_of
 from benchmarks.light_hosts import RANKS, STEP_S, Crowd
-from firstfault import records
+from firstfault import records, tasks
 from firstfault.agent.core.contract import Acknowledged
 from firstfault.agent.core.outbox import Outbox
 from firstfault.agent.core.recorder import URGENT_RESEND_S
@@ -97,17 +97,23 @@ class Driver:
             host.reported += RANKS - 1
         return batches
 
+    async def log(self) -> None:
+        """Finely spread, as agents' turns are, since what a gateway pays for is waking."""
+        while True:
+            await asyncio.sleep(0.001)
+            now_s = time.monotonic()
+            while self.logged < (now_s - self.born_s) / STEP_S * len(self.names):
+                step, at = divmod(self.logged, len(self.names))
+                name, self.logged = self.names[at], self.logged + 1
+                seqs = range(1 + step * RANKS, 1 + (step + 1) * RANKS)
+                lines = [
+                    Event(name, 1, "bulk", n, n, 0, 0, 0, 0, "metric", "step", "loss") for n in seqs
+                ]
+                self.links[name][1].send(frame(seal(lines)))
+
     def turn(self, now_s: float) -> None:
         for name, message in self.crowd.say(now_s):
             self.links[name][0].send(frame(message))
-        while self.logged < (now_s - self.born_s) / STEP_S * len(self.names):
-            step, at = divmod(self.logged, len(self.names))
-            name, self.logged = self.names[at], self.logged + 1
-            seqs = range(1 + step * RANKS, 1 + (step + 1) * RANKS)
-            lines = [
-                Event(name, 1, "bulk", n, n, 0, 0, 0, 0, "metric", "step", "loss") for n in seqs
-            ]
-            self.links[name][1].send(frame(seal(lines)))
         while self.due and self.due[0][0] <= now_s:
             _, batch = self.due.popleft()
             self.sent_at_s[batch.host, batch.first] = now_s
@@ -122,6 +128,7 @@ async def drive(job: Job, names: tuple[str, ...], config: Config, control: Conne
     driver = Driver(job, names)
     driver.crowd.stepped_at_s = control.recv()
     await driver.connect(config)
+    tasks.start(driver.log())
     gc.freeze()
     gc.disable()
     control.send(None)

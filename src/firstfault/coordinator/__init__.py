@@ -18,7 +18,7 @@ api, local, poster             the API, and its end of the others
 
 They share these:
 
-endpoint, agenda               their sockets, and the work that can wait
+endpoint, rounds, agenda       their sockets, when they read them, and the work that can wait
 ledger_files, ledger_disk      the ledger's files, and the thread that writes them
 superseded                     the files of a ledger that a `recover` went on without
 thinning                       keeps the ledger's files within their limit

@@ -4,14 +4,11 @@ Handshakes, encryption and a system call for each message are most of what a hos
 bear those, so the deciding process reads many hosts' messages at a time, and writes a plan once.
 A front stores nothing. It gives each batch to the keeper too, and passes on the keeper's acks.
 
-Waking a process costs several times what a heartbeat does. So a front with many hosts works in
-*rounds*: it reads all its sockets, passes on what they held, and sleeps until the next. Only a
-new connection, or a message from one of those two, breaks that sleep. Each round says how far it
-has read, so that a heartbeat which is still in a queue here is not taken for a missed one.
+A front with many hosts works in `rounds`, which only those two can break. Each round says how far
+it has read, so that a heartbeat which is still in a queue here is not taken for a missed one.
 """
 
 import asyncio
-import select
 import socket
 import time
 from collections import defaultdict, deque
@@ -25,6 +22,7 @@ from firstfault.coordinator.calls import Acks, Disconnect, FrontStatus, Tell, To
 from firstfault.coordinator.core import FromHost
 from firstfault.coordinator.endpoint import Endpoint
 from firstfault.coordinator.machine import Alarm, Machine
+from firstfault.coordinator.rounds import HOSTS_FOR_ROUNDS, sleep_through
 from firstfault.evidence.batch import Batch, check_header, unseal
 from firstfault.wire.frames import frame
 from firstfault.wire.limits import MAX_COORDINATOR_FRAME_BYTES, MAX_HOST_FRAME_BYTES
@@ -35,8 +33,7 @@ from firstfault.wire.peers import Peer
 from firstfault.wire.pipe import Pipe
 from firstfault.wire.trust import Holders, Trust, holders_of
 
-# A fatal record waits for up to one round. journal/cost-of-a-heartbeat.md has the trade-off.
-ROUND_S, HOSTS_FOR_ROUNDS = 0.02, 128
+ROUND_S = 0.02  # a fatal record waits for up to one
 IDLE_ROUND_S = 0.08  # with nothing to pass on but how far it has read
 # So that any run fits a frame, though its last turn is taken whole.
 RUN_MESSAGES = MAX_COORDINATOR_FRAME_BYTES // MAX_HOST_FRAME_BYTES - 1 - REPORTS_PER_TURN
@@ -104,16 +101,14 @@ class Front:
             self._alarm.no_later_than(began_s + IDLE_ROUND_S)
             await self._round_is_due.wait()
             return
-        await asyncio.sleep(0)  # the event loop writes what has been sent
         # All fronts keep to the same times, so the deciding process wakes once for them all.
-        until_s = (began_s // ROUND_S + 1) * ROUND_S
-        while (wait_s := until_s - time.monotonic()) > 0:
-            if self._agenda.busy or self._acks.busy:
-                return
-            writing = [] if self._parent.writable else [parent]
-            if select.select([parent, keeper, sock], writing, [], wait_s)[:2] != ([sock], []):
-                return
-            await asyncio.sleep(0)  # the event loop accepts only one connection in each turn
+        await sleep_through(
+            (began_s // ROUND_S + 1) * ROUND_S,
+            sock,
+            (parent, keeper),
+            lambda: self._agenda.busy or self._acks.busy,
+            lambda: () if self._parent.writable else (parent,),
+        )
 
     def _on_host(self, host: str, message: FromHost | Trust) -> None:
         if isinstance(message, Trust):

@@ -14,17 +14,27 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from firstfault import tasks
 from firstfault.config.cluster import Config
 from firstfault.coordinator.calls import Grant
 from firstfault.coordinator.endpoint import Endpoint
 from firstfault.coordinator.gateway_reports import SILENT_S
 from firstfault.coordinator.machine import Alarm, Machine
+from firstfault.coordinator.rounds import HOSTS_FOR_ROUNDS, sleep_through
 from firstfault.coordinator.store_disk import StoreDisk
 from firstfault.effects import Send
 from firstfault.evidence.batch import Batch
 from firstfault.store.core import Effect, EvidenceStore
 from firstfault.store.holdings import Holdings
-from firstfault.store.messages import Alive, Confirm, LoadPage, Store, StoreMessage, WantCopies
+from firstfault.store.messages import (
+    Alive,
+    Confirm,
+    Have,
+    LoadPage,
+    Store,
+    StoreMessage,
+    WantCopies,
+)
 from firstfault.store.repair import Repair, RepairMessage
 from firstfault.store.segments import BULK_SEGMENT_BYTES, Segments, bulk_folder
 from firstfault.wire.frames import frame
@@ -37,6 +47,8 @@ from firstfault.wire.pipe import Pipe
 # urgent lane and the ledger, and one ack then covers several of a host's batches.
 MIN_COMMIT_GAP_S, MAX_COMMIT_GAP_S = 0.02, 0.3
 COMMIT_GAP_S_PER_BATCH = 0.0005
+ROUND_S = 0.05
+AWAKE_S = 1.0  # after a message of a search or a copy, whose every step would wait for a round
 FIRST_REPORT_GAP_S, REPORT_GAP_S = 0.05, 0.5  # a start is healthy only after a few rounds
 
 
@@ -65,7 +77,7 @@ class Gateway:
         self._endpoint = Endpoint(network, config.names)
         self._parent = Pipe(Grant, self._on_grant, stop)
         self._alarm = Alarm(self._tick)
-        self._next_commit_s = 0.0
+        self._next_commit_s = self._awake_until_s = 0.0
         self._heard_at_s: dict[str, float] = {}  # each peer, or else when it became one
 
     async def run(self, sock: socket.socket, parent: socket.socket) -> None:
@@ -80,6 +92,7 @@ class Gateway:
         await endpoint.open(sock)
         await self._parent.open(parent)
         self._tick()
+        tasks.start(self._work_in_rounds(sock, parent))
         gap_s = FIRST_REPORT_GAP_S
         while True:
             self._carry_out(self._repair.tick())
@@ -102,6 +115,15 @@ class Gateway:
                 await asyncio.wait_for(self._regranted.wait(), gap_s)
             gap_s = min(1.5 * gap_s, REPORT_GAP_S)
             gap_s = FIRST_REPORT_GAP_S if self._regranted.is_set() else gap_s
+
+    async def _work_in_rounds(self, sock: socket.socket, parent: socket.socket) -> None:
+        while True:
+            began_s = time.monotonic()
+            await asyncio.sleep(0)  # the event loop reads every socket
+            if len(self._endpoint.hosts) < HOSTS_FOR_ROUNDS or began_s < self._awake_until_s:
+                await asyncio.sleep(AWAKE_S)
+            else:
+                await sleep_through(began_s + ROUND_S, sock, (parent,))
 
     def _unheard(self) -> tuple[str, ...]:
         now_s = time.monotonic()
@@ -131,6 +153,7 @@ class Gateway:
         self._on_post(host, batch)
 
     def _on_api(self, sender: str, message: Batch | Confirm | WantCopies) -> None:
+        self._awake_until_s = time.monotonic() + AWAKE_S
         if isinstance(message, WantCopies):
             self._store_disk.search(message, lambda found: self._carry_out([Send(sender, found)]))
         elif isinstance(message, Confirm):
@@ -157,8 +180,10 @@ class Gateway:
             return
         if isinstance(message, RepairMessage):
             self._carry_out(self._repair.on_message(peer, message, now))
-        else:
-            self._carry_out(self._store.on_message(peer, message, now))
+            return
+        if not isinstance(message, Have):
+            self._awake_until_s = now.mono_s + AWAKE_S
+        self._carry_out(self._store.on_message(peer, message, now))
 
     def _on_stored(self, effect: Store, ok: bool) -> None:
         self._carry_out(self._store.on_stored(ok))

@@ -7,10 +7,9 @@ carries the ledger's standing, and a report to a new life goes out through the k
 the inventory in. To the ledger that is only a slow network. See journal/the-keeper.md.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from functools import lru_cache
 from itertools import count
-from math import inf
 
 import msgspec
 from msgspec import Struct
@@ -90,19 +89,11 @@ class _Sought:
         self.looked_at = -1  # how many events had been stored then
 
 
-class _Store(EvidenceStore):
-    on_forget: Callable[[Holdings], None] = lambda *_: None
-
-    def forget(self, expired: Holdings, keep_s: float = inf) -> None:
-        super().forget(expired, keep_s)
-        self.on_forget(expired)
-
-
 class KeeperCore:
     """A `Send` that is not an agent's ack goes out through the deciding process."""
 
     def __init__(self, held: Holdings) -> None:
-        self.store = _Store("urgent", (), held)
+        self.store = EvidenceStore("urgent", (), held)
         self._evidence = UrgentEvidence(self.store)
         self._standing: Standing | None = None
         self._seeking: dict[str, Seek] = {}  # by peer

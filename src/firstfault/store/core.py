@@ -15,7 +15,7 @@ from collections.abc import Callable, Iterable
 from math import inf
 
 from firstfault.effects import Now, Send
-from firstfault.evidence.batch import BadBatch, Batch, unseal
+from firstfault.evidence.batch import BadBatch, Batch, check_header, unseal
 from firstfault.evidence.events import Lane
 from firstfault.store.census import Census
 from firstfault.store.gaps import GapFiller
@@ -39,7 +39,6 @@ __all__ = ["Effect", "EvidenceStore", "LoadPage", "Store"]
 
 MAX_QUEUED_BYTES = 32 << 20
 MAX_OWED_ACKS = 1 << 18
-MAX_SEQ = 1 << 62
 BATCH_OVERHEAD_BYTES = 400  # what a queued batch takes in memory, beyond its payload and kinds
 KIND_OVERHEAD_BYTES = 100
 FAULT_ALLOWANCE_BYTES = 64 << 10  # while the lane is full: for each host and each kind
@@ -60,6 +59,7 @@ class EvidenceStore:
         self.full = False  # agents' new batches are refused; what peers hold is still fetched
         self.has_reserve_for: Callable[[str], bool] = lambda host: False  # though it is full
         self.hear_clock: Callable[[str, Reading], None] = lambda peer, reading: None
+        self.on_forget: Callable[[Holdings], None] = lambda expired: None
         self.stored_events = 0  # since this start
         self.deferred_batches = 0  # dropped unacknowledged
         self.gaps = GapFiller(lane, peers, held)
@@ -109,8 +109,7 @@ class EvidenceStore:
 
     def on_batch(self, sender: str, batch: Batch) -> list[Effect]:
         """Raises BadBatch for a header that cannot be right."""
-        if batch.lane != self.lane or not (0 < batch.first < batch.first + batch.count < MAX_SEQ):
-            raise BadBatch(f"batch {batch.first} from {batch.host} is not a {self.lane} batch")
+        check_header(batch, self.lane)
         if self.held.covers(batch):
             self._owe(sender, batch)
             return self._pay()
@@ -221,6 +220,7 @@ class EvidenceStore:
 
     def forget(self, expired: Holdings, keep_s: float = inf) -> None:
         self.held.discard(expired)
+        self.on_forget(expired)
         self.gaps.on_expired(expired, keep_s, self._now_s)
         if expired.posts:  # a peer may have listed a later post while this one stood for it
             self._census.start_over()
