@@ -1,5 +1,9 @@
 """What a front passes on, in what order, and how far it then says that it has read."""
 
+import random
+
+import pytest
+from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from firstfault.coordinator.backlog import MAX_REPEAT_BYTES, Backlog
@@ -45,6 +49,30 @@ def test_a_heartbeat_is_a_repeat_only_once_one_like_it_has_been_passed_on():
             backlog.add("h0", other)
             passed = backlog.take(10)
         assert bool(passed.repeats.hosts) == (other.incarnation == 8)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_the_short_way_for_repeats_changes_nothing_that_is_passed_on(seed):
+    draw, usual, short, beats, taken = random.Random(seed), Backlog(), Backlog(), {}, 0
+    changes = {
+        "calm": (0, 1, 2), "still": (0, 0, 1), "incarnation": (7, 8), "listed": (0, 3),
+        "code": ("", "x" * MAX_REPEAT_BYTES), "errors": range(9), "wall_ns": range(99),
+    }  # fmt: skip
+    for at_s in range(2000):
+        host, field = f"h{draw.randrange(5)}", draw.choice([*changes, *["errors"] * 20])
+        beats[host] = replace(beats.get(host, BEAT), **{field: draw.choice(changes[field])})
+        report = batch(at_s + 1, host=host, lane="urgent", role="report")
+        message = report if draw.random() < 0.05 else beats[host]
+        usual.add(host, message)
+        if short.add_repeat(host, message, encode(message)):
+            taken += 1
+        else:
+            short.add(host, message)
+        for each in (usual, short):
+            each.has_read_to(at_s)
+        if draw.random() < 0.3:
+            assert short.take(most := draw.choice((1, 9))) == usual.take(most)
+    assert taken > 100
 
 
 def test_changes_and_repeats_take_their_turns_so_neither_holds_up_the_other():

@@ -8,6 +8,7 @@ from itertools import pairwise
 
 import pytest
 import uvloop
+from msgspec.structs import replace
 
 from firstfault.config.cluster import Config
 from firstfault.config.loading import validate
@@ -18,6 +19,7 @@ from firstfault.coordinator.front_links import FrontLinks
 from firstfault.coordinator.machine import Machine
 from firstfault.wire.frames import VERSION, Hello, frame
 from firstfault.wire.limits import MAX_COORDINATOR_FRAME_BYTES, MAX_HOST_FRAME_BYTES
+from firstfault.wire.members import Members
 from firstfault.wire.messages import Ask, Heartbeat
 from firstfault.wire.network import Network, bind
 from firstfault.wire.peers import Address, Peer
@@ -55,7 +57,7 @@ class Site:
         link = Network(Peer("host", name), None).link(
             Address(*self.sock.getsockname()),
             Peer("coordinator", "c0"),
-            Ask,
+            Ask | Members,
             lambda message: self.told.append((name, message)),
             opened.set,
             lambda: self.closed.append(name),
@@ -163,6 +165,33 @@ def test_the_keeper_is_told_of_a_batch_for_which_there_is_no_room(monkeypatch):
             (await site.host("h0")).send(frame(sent := batch(lane="urgent")))
             await until(lambda: site.kept)
             assert (site.kept, site.taken) == ([ToKeep([], [sent])], [])
+
+    uvloop.run(scenario())
+
+
+def test_in_rounds_a_repeat_is_passed_on_and_a_host_with_another_list_is_told_at_each():
+    async def scenario():
+        async with running() as site:
+            link, *_ = [await site.host(f"h{index}") for index in range(HOSTS_FOR_ROUNDS)]
+            ours, errors = Members(CONFIG.names), 0
+
+            async def beat(listed, times):
+                nonlocal errors
+                for _ in range(times):
+                    link.send(frame(sent := replace(BEAT, calm=1, listed=listed, errors=errors)))
+                    errors += 1
+                    await until(lambda sent=sent: ("h0", sent) in site.taken)
+                site.fronts.tell(("h0",), Ask())
+                site.fronts.flush()
+                await until(lambda: ("h0", Ask()) in site.told)
+                told, site.told = len(site.told) - 1, []
+                return told
+
+            assert await beat(ours.digest, 3) == 0
+            site.fronts.announce(ours)
+            await until(lambda: site.front._listed)
+            assert await beat(ours.digest, 3) == 1
+            assert await beat(ours.digest + 1, 3) == 3
 
     uvloop.run(scenario())
 

@@ -15,6 +15,8 @@ import pytest
 import uvloop
 from msgspec.structs import replace
 
+from firstfault.coordinator.process import allow_many_files
+from firstfault.coordinator.rounds import HOSTS_FOR_ROUNDS
 from firstfault.sim.bench.cluster import LocalCluster
 from firstfault.store.reader import EvidenceReader
 from firstfault.wire.frames import frame
@@ -318,3 +320,19 @@ def test_a_coordinator_whose_folder_is_taken_from_under_it_ends(cluster, replace
     cluster.start()
     uvloop.run(scenario())
     assert "was removed or replaced while c0 ran" in (cluster.folder / "c0.log").read_text()
+
+
+def test_gateways_that_work_in_rounds_acknowledge_every_host_and_fill_a_peer(tmp_path):
+    names = [f"h{index}" for index in range(HOSTS_FOR_ROUNDS + 2)]
+
+    async def scenario():
+        hosts = {name: Host(cluster, name) for name in names}
+        await until(lambda: all(e.connected for h in hosts.values() for e in h.links.values()))
+        sent = [batch(first, host=name) for name in names for first in (1, 2)]
+        await asyncio.gather(*(hosts[each.host].deliver(each, ["c0"]) for each in sent))
+        await until(lambda: sorted(stored(cluster, "c1"), key=repr) == sorted(sent, key=repr))
+
+    allow_many_files()
+    with LocalCluster(tmp_path, 3, 1, names) as cluster:
+        cluster.start()
+        uvloop.run(scenario())

@@ -66,6 +66,7 @@ class Front:
         self._round_is_due = asyncio.Event()
         self._alarm = Alarm(self._round_is_due.set)
         self._backlog = Backlog()
+        self._add_repeat = self._backlog.add_repeat  # one object for all connections
 
     async def run(self, sock: socket.socket, keeper: socket.socket, parent: socket.socket) -> None:
         parent.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, UNREAD_BYTES)
@@ -114,18 +115,24 @@ class Front:
         if isinstance(message, Trust):
             self._trusts[host] = message
             return
-        listed = message.listed if isinstance(message, Heartbeat) else 0
-        if self._listed and listed:
-            # The file may have been edited. If only its addresses were, no digest shows that.
-            connection = self._endpoint.hosts.get(host)
-            if listed != self._listed or self._told.get(host) is not connection:
-                self._told[host] = connection
-                self._endpoint.send((host,), frame(self._in_file))
         if isinstance(message, Heartbeat):
-            self._backlog.add(host, message)
+            self._on_heartbeat(host, message)
         else:
             self._on_batch(host, message)
         self._round_is_due.set()
+
+    def _on_heartbeat(self, host: str, beat: Heartbeat) -> None:
+        hosts = self._endpoint.hosts
+        connection, is_checked = hosts.get(host), bool(self._listed and beat.listed)
+        is_amiss = is_checked and beat.listed != self._listed
+        # The file may have been edited. If only its addresses were, no digest shows that.
+        if is_amiss or (is_checked and self._told.get(host) is not connection):
+            self._told[host] = connection
+            self._endpoint.send((host,), frame(self._in_file))
+        self._backlog.add(host, beat)
+        if connection:  # a repeat then needs none of this, and wakes nobody
+            is_quick = len(hosts) >= HOSTS_FOR_ROUNDS and not is_amiss
+            connection.shortcut = self._add_repeat if is_quick else None
 
     def _on_batch(self, host: str, batch: Batch) -> None:
         if batch.host != host:
@@ -169,6 +176,8 @@ class Front:
                 self._tell(tell)
         elif isinstance(message, Members):
             self._listed = 0 if message.number else message.digest
+            for each in self._endpoint.hosts.values():
+                each.shortcut = None
             if message.number:
                 self._endpoint.greet_hosts(frame(message))
         elif connection := self._endpoint.hosts.get(message.host):

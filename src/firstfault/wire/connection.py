@@ -10,6 +10,7 @@ from __future__ import annotations
 import asyncio
 import socket
 from collections.abc import Callable
+from functools import cache
 from typing import Any, NamedTuple, Protocol, cast
 
 import msgspec
@@ -29,6 +30,7 @@ from firstfault.wire.peers import Peer
 _UNPAID_FRAMES, _UNPAID_BYTES = 32, 64 << 10  # rates are checked once this much is read
 
 Gate = Callable[[Peer, bool], bool]  # (peer, outbound) -> whether the message gets through
+Shortcut = Callable[[str, Any, bytes], bool]  # (name, message, its bytes) -> whether it was taken
 
 
 class Allowed(NamedTuple):
@@ -61,17 +63,19 @@ class Connection(asyncio.Protocol):
         self.peer = Peer("host", "")  # known once it is open
         self.open = False
         self.writable = False
+        self.shortcut: Shortcut | None = None  # is offered each message before its owner
+        self._name = ""
         self._owner, self._me, self._gate = owner, me, gate
         self._deliver = owner.deliver
         self._loop = asyncio.get_running_loop()
         self._greeting_timeout_s = greeting_timeout_s
         self._ended = False
-        self._decode = decoder(Hello).decode
+        self._decode = _decoding(Hello)
         self._limits = HOST_LIMITS
         self._frame_bytes = MAX_HELLO_BYTES
         self._unpaid_frames = self._unpaid_bytes = 0
         self._partial = bytearray()
-        self._needed = 0  # bytes that `_partial` must reach before there is more to read
+        self._needed = 0  # bytes that `_partial` must reach before there is more to read; or 0
         self._paid_until_s = 0.0  # when all that was read would have been due, at the full rate
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -129,12 +133,22 @@ class Connection(asyncio.Protocol):
         return str(self.peer if self.peer.name else self._transport.get_extra_info("peername"))
 
     def data_received(self, data: bytes) -> None:
-        self._unpaid_bytes += len(data)
-        if self._partial:
+        size = len(data)
+        self._unpaid_bytes += size
+        may_be_one = LENGTH.size <= size <= self._frame_bytes and not (self._needed or self._ended)
+        if may_be_one and LENGTH.unpack_from(data)[0] == size - LENGTH.size:
+            self._receive(data[LENGTH.size :])
+        else:
+            self._split(data)
+        if self._unpaid_frames > _UNPAID_FRAMES or self._unpaid_bytes > _UNPAID_BYTES:
+            self._pay()
+
+    def _split(self, data: bytes) -> None:
+        if self._needed:
             self._partial += data
             data = b""
             if len(self._partial) >= self._needed:
-                data, self._partial = bytes(self._partial), bytearray()
+                data, self._partial, self._needed = bytes(self._partial), bytearray(), 0
         start, size = 0, len(data)
         while start < size and not self._ended:
             body = end = start + LENGTH.size
@@ -147,8 +161,6 @@ class Connection(asyncio.Protocol):
             else:
                 self._receive(data[body:end])
             start = end
-        if self._unpaid_frames > _UNPAID_FRAMES or self._unpaid_bytes > _UNPAID_BYTES:
-            self._pay()
 
     def _receive(self, body: bytes) -> None:
         self._unpaid_frames += 1
@@ -159,7 +171,9 @@ class Connection(asyncio.Protocol):
             return
         if not self.open:
             self._greet(message)
-        elif self._gate is None or self._gate(self.peer, False):
+        elif self._gate is not None and not self._gate(self.peer, False):
+            return
+        elif self.shortcut is None or not self.shortcut(self._name, message, body):
             self._deliver(self, message)
 
     def _greet(self, hello: Hello) -> None:
@@ -177,9 +191,9 @@ class Connection(asyncio.Protocol):
             self.refuse(str(error))
             return
         self._timer.cancel()
-        self._decode, self._frame_bytes = decoder(types).decode, self._limits.frame_bytes
+        self._decode, self._frame_bytes = _decoding(types), self._limits.frame_bytes
         self._transport.set_write_buffer_limits(self._limits.unsent_bytes)
-        self.peer, self.open, self.writable = peer, True, True
+        self.peer, self._name, self.open, self.writable = peer, peer.name, True, True
         self._owner.opened(self)
 
     def _too_large(self, length: int) -> str:
@@ -199,6 +213,12 @@ class Connection(asyncio.Protocol):
             self._timer.cancel()
             self._transport.pause_reading()
             self._timer = self._loop.call_later(max(ahead_s, 0.005), self.release)
+
+
+@cache
+def _decoding(types: Any) -> Callable[[bytes], Any]:
+    """One object for all connections, since each of a connection's own is a miss of the cache."""
+    return decoder(types).decode
 
 
 def _notice_death(sock: socket.socket | None) -> None:
