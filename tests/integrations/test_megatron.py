@@ -1,5 +1,6 @@
 """Real Megatron-Core on the CPU, with a batch that ramps, against its own step under torchrun."""
 
+import json
 from importlib.util import find_spec
 
 import pytest
@@ -58,6 +59,15 @@ def test_an_interleaved_pipeline_with_the_loss_for_each_token_and_a_standby(tmp_
         tmp_path / "ours", SCRIPT, *settings, *cues, ranks=2, standby=1, shape=["--pp=2"]
     )
     compare(ours, under_ddp(tmp_path / "theirs", SCRIPT, *settings, ranks=2), 4)
+
+
+def test_a_running_pipeline_takes_a_lost_share_with_no_second_round(tmp_path):
+    settings = "pp=2", "sharded", "overlap", "steps=12"
+    cues = "kill:pass:2:7", "grant:pass:0:7", "grant:pass:4:7", "await:pass:0:9"
+    ours = under_firstfault(tmp_path / "ours", SCRIPT, *settings, *cues, ranks=6, shape=["--pp=2"])
+    compare(ours, under_ddp(tmp_path / "theirs", SCRIPT, *settings, ranks=2), 6)
+    for rank in (0, 1, 4, 5):
+        assert json.loads((ours / f"work-{rank}").read_text())["7"] == {"passes": 4, "rounds": 1}
 
 
 def test_a_save_after_a_break_is_of_one_step_and_a_rerun_may_change_the_microbatch(tmp_path):

@@ -4,16 +4,19 @@ With `ddp` it is Megatron's own step under torchrun. Each rank saves its state a
 """
 
 # ruff: noqa: E402
+import json
 import os
 import sys
 import warnings
+from collections import Counter, defaultdict
+from pathlib import Path
 
 warnings.filterwarnings("ignore", module="megatron")
 
 import megatron_on_cpu  # noqa: F401
 import torch
 import torch.distributed as dist
-from cues import cue, dawdle, has
+from cues import ACTS, cue, dawdle, has
 from megatron.core import dist_checkpointing, parallel_state
 from megatron.core.distributed import (
     DistributedDataParallel,
@@ -28,6 +31,7 @@ from megatron.core.pipeline_parallel import get_forward_backward_func
 from megatron.core.tensor_parallel import model_parallel_cuda_manual_seed
 from megatron.core.transformer import TransformerConfig
 from megatron.core.transformer.module import Float16Module
+from waits import wait_for
 
 import firstfault.torch
 from firstfault.integrations.megatron import train
@@ -36,6 +40,7 @@ GLOBAL, LENGTH, WORDS = 16, 16, 64
 NUMBERS = dict(each.split("=") for each in sys.argv[1:] if "=" in each)
 TP, PP, CHUNKS = (int(NUMBERS.get(name, 1)) for name in ("tp", "pp", "chunks"))
 STEPS, MICRO = int(NUMBERS.get("steps", 24)), int(NUMBERS.get("micro", 2))
+work = defaultdict(Counter)  # by step
 
 
 def build():
@@ -93,6 +98,7 @@ def forward_step(data, model):
     tokens, mask = next(data)
     if not has("ddp"):
         cue("pass", job.step)
+        work[job.step]["passes"] += 1
         assert bool(model.remove_forward_pre_hook_handles) == has("overlap")  # which gather
 
     def loss_of(losses):
@@ -101,6 +107,16 @@ def forward_step(data, model):
 
     places = torch.arange(LENGTH).cuda().expand(MICRO, -1)
     return model(tokens[:, :-1], places, None, labels=tokens[:, 1:]), loss_of
+
+
+def await_grant():
+    """Until this replica has agreed to take its part of a lost share within its round."""
+    wait_for(lambda: job._runtime.driver._script.room.members)
+
+
+def end_round(*arguments, **options):
+    work[job.step]["rounds"] += 1
+    finalize_model_grads(*arguments, **options)
 
 
 def plainly():
@@ -130,6 +146,7 @@ def plainly():
 
 
 def elastically():
+    config.finalize_model_grads_func, ACTS["grant"] = end_round, await_grant
     sizes = {"global_batch_size": ramp, "micro_batch_size": MICRO, "seq_length": LENGTH}
     for result in train(
         job, chunks, optimizer, scheduler, forward_step, read, steps=STEPS, **sizes, **start
@@ -178,3 +195,4 @@ if __name__ == "__main__":
         "samples": scheduler.num_steps,
     }
     torch.save((state, log), f"end-{os.environ['RANK']}")
+    Path(f"work-{os.environ['RANK']}").write_text(json.dumps(work))

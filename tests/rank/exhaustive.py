@@ -1,7 +1,7 @@
 """An exhaustive model of the step protocol, driving the production `Driver` with its own messages.
 
     python -m tests.rank.exhaustive REPLICAS STAGES STEPS CHANGES [scratch] [gather] [DOUBT]
-        [standby=K] [batches=N] [declines] [walks=N]
+        [standby=K] [batches=N] [declines] [room] [walks=N]
 
 Views come from the production `JobState`. At any moment a coordinator may restart a replica, sit
 one out, admit one (ready or not, at once or at a boundary), regroup, or restart everything from a
@@ -27,6 +27,7 @@ were told of different doubts, and a rank repeats only what it was lent.
 With `standby` of the replicas, or a global batch of `batches`, shares and seats follow the production
 rules. Checked then too: no batch is trained twice, a global batch is whole, and only a step that
 loses a replica is short or long, while the standbys last. With `declines`, rank 0 foresees no deal.
+With `room`, each round has spare places, to which a rank comes in a move of its own.
 """
 
 import random
@@ -65,7 +66,7 @@ class World(NamedTuple):
 class Model:
     def __init__(
         self, replicas, stages, steps, changes, scratch=False, gather=False, only=None,
-        wrong=False, bare=False, standby=0, batches=0, declines=False,
+        wrong=False, bare=False, standby=0, batches=0, declines=False, room=False,
     ):  # fmt: skip
         """`only` narrows the search to one sequence of changes, or of their kinds."""
         hosts = ("h",) * replicas * stages
@@ -73,9 +74,11 @@ class Model:
         self.topology, self._processes = Topology(self.job), Processes(steps, gather)
         self._processes.declines = declines
         self.changes, self.scratch, self.gather, self.only = changes, scratch, gather, only
+        self._is_calm_at_first = room  # no first step fills its places
         self.wrong, self.bare = wrong or bare, bare
         self.reached = self._processes.reached
-        self._batches = Batches(self.job, batches, self.reached) if standby or batches else None
+        deals = standby or batches
+        self._batches = Batches(self.job, batches, self.reached, room) if deals else None
         self._processes.batches, self._has_shares = self._batches, bool(batches)
         for name in ("_state", "_sealed", "_start", "_posts", "_try_forgery", "_is_silent"):
             setattr(self, name, cache(getattr(self, name)))
@@ -154,7 +157,7 @@ class Model:
         return Sealed(self._state(log).view)
 
     def _changes(self, world):
-        if len(world.log) > self.changes:
+        if len(world.log) > self.changes or (self._is_calm_at_first and not world.decided):
             return []
         view, changes = self._state(world.log).view, [("regroup",)]
         holders = {replica for replica in view.members(self.job) if self._healed(world, replica)}
@@ -212,8 +215,11 @@ class Model:
             if letter[:2] == (process.rank, driver.sender.generation):
                 without = world._replace(mail=world.mail - {letter})
                 moves.append(self._act(without, process, "receive", letter[2]))
-        if shell.doing == "computing" and self._siblings_have_begun(world, process):
-            moves.append(self._act(world, process, "offer", self._has_shares, doing="waiting"))
+        if shell.doing == "computing" and shell.has_room:
+            moves.append(self._act(world, process, "come_to_room", doing="filling"))
+        elif shell.doing == "computing" and self._siblings_have_begun(world, process):
+            may_grow = self._has_shares and not (shell.hand and shell.hand.content.has_taken)
+            moves.append(self._act(world, process, "offer", may_grow, doing="waiting"))
         elif shell.doing == "applying" and self._siblings_have_begun(world, process):
             moves.append(self._act(world, process, "applied"))
         if isinstance(shell.operation, effects.Fetch):

@@ -17,8 +17,9 @@ class Violation(Exception):
 
 
 class Batches:
-    def __init__(self, job, total, reached):
+    def __init__(self, job, total, reached, room=False):
         self._job, self._total, self._reached = job, total, reached
+        self._room = room
         self.seated = cache(self.seated)
 
     def seated(self, state):
@@ -32,7 +33,7 @@ class Batches:
     def open(self, hand, replica, state):
         """At the top of a step. Returns the hand, and what the passes compute."""
         step, seated = len(state) - 1, self.seated(state)
-        hand = copy.copy(hand) if hand else Hand(self._job, replica, self._total)
+        hand = copy.copy(hand) if hand else Hand(self._job, replica, self._total, False, self._room)
         if self._total:
             hand.open(step, self._total, self._members(state, tuple(range(self._job.dp))), seated)
             return hand, hand.share

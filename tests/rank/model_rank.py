@@ -27,7 +27,7 @@ _ONLY_PUBLISHED = {"moves", "_shown", "done", "familiar", "_connected_ahead", "_
 @dataclass(frozen=True)
 class Shell:
     weights: tuple
-    doing: str = "waiting"  # or computing, applying, leaving, ended
+    doing: str = "waiting"  # or computing, filling, applying, leaving, ended
     answers: tuple = ()  # what the training thread has been told, in order
     gradient: tuple | None = None
     twins: tuple = ()  # of its group
@@ -41,6 +41,7 @@ class Shell:
     repeated: frozenset = frozenset()  # those that it has run in this step
     hand: object = None  # sealed, in a job with a standby or a global batch
     computed: tuple = ()  # the batches that its gradient is of
+    has_room: bool = False  # its passes have yet to come to their spare places
 
 
 @dataclass(eq=False)
@@ -95,7 +96,7 @@ class Processes:
             driver.seat(self.batches.seated(gradient))
             hand = shell.hand and shell.hand.content
             hand, computed = self.batches.open(hand, driver.replica, gradient)
-            shell = replace(shell, hand=Sealed(hand), computed=computed)
+            shell = replace(shell, hand=Sealed(hand), computed=computed, has_room=bool(hand.room))
         return replace(shell, doing="leaving" if ends else "computing", gradient=gradient)
 
     def _carry_out(self, effect, driver, shell, todo, outward):
@@ -147,6 +148,14 @@ class Processes:
                 self.reached.update(["foresaw a deal"] * has_dealt)
                 todo += driver.foreseen(effect.view, has_dealt)
                 return replace(shell, hand=Sealed(hand))
+            case effects.Fill():
+                hand = copy.copy(shell.hand.content)
+                computed = shell.computed + hand.fill(effect.members)
+                self.reached.update(["filled its room"] * (computed != shell.computed))
+                shell = replace(shell, hand=Sealed(hand), computed=computed, has_room=False)
+                # In a first attempt, a sibling may be warming up, and then asks nothing.
+                answers = shell.answers + (("filled", computed),) * (shell.answers != ("begin",))
+                return replace(shell, doing="computing", answers=answers)
             case effects.More():
                 hand, computed = self.batches.take_dealt(shell.hand.content, shell.computed)
                 answers = (*shell.answers, ("more", computed))

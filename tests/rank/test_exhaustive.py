@@ -290,6 +290,22 @@ def test_they_part_ways_when_each_goes_by_what_it_has_foreseen_alone(monkeypatch
     caught("parted ways|stuck", 2, 2, 1, 1, batches=2, declines=True, only=TWICE)
 
 
+@pytest.mark.parametrize(
+    ("size", "options"),
+    [
+        ((2, 2, 3, 2), {"batches": 2, "only": TWICE}),
+        ((3, 2, 3, 3), {"batches": 5, "only": ["sit out", "sit out", "admit at once"]}),
+        ((3, 2, 3, 2), {"batches": 4, "standby": 1, "only": ["sit out", "regroup"]}),
+    ],
+    ids=str,
+)
+def test_random_schedules_with_spare_places(size, options):
+    model = Model(*size, room=True, **options)
+    for seed in range(25):
+        model.walk(seed)
+    assert "filled its room" in model.reached
+
+
 @pytest.mark.parametrize("options", [{"standby": 1}, {"standby": 1, "batches": 2}], ids=str)
 def test_a_held_step_with_a_standby(options):
     assert "repeated" in explored(2, 1, 1, 1, wrong=True, **options)

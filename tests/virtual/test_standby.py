@@ -21,6 +21,7 @@ from tests.virtual.scenes import fault, outcome_of, scene
 
 JOB = {"tp": 1, "pp": 2, "dp": 4, "spares": 4}
 DEATH = fault("gpu_fatal", "h3", at_s=23.0)
+LATE_DEATH = fault("gpu_fatal", "h3", at_s=28.0)  # the pipelines have begun to drain
 RAISE = {"kind": "common_cause", "mode": "raise"}
 
 
@@ -47,10 +48,13 @@ def test_a_shadow_covers_for_the_replica_whose_batch_it_was_repeating():
     assert set(outcome.outcome.step_batches) == {1} and outcome.plans == [("partial", 0)]
 
 
-def test_without_a_standby_a_global_batch_makes_each_step_longer_while_a_replica_is_away():
-    outcome = play(DEATH, job=JOB | {"microbatches": 3}, duration_s=90).outcome
+@pytest.mark.parametrize(("death", "in_flight_s"), [(DEATH, 12.4), (LATE_DEATH, 14.9)])
+def test_without_a_standby_a_global_batch_makes_each_step_longer_while_a_replica_is_away(
+    death, in_flight_s
+):
+    outcome = play(death, job=JOB | {"microbatches": 3}, duration_s=90).outcome
     # A round of m takes (m + 1) / 4 of the passes. The three lost ones are one more each.
-    assert lengths_s(outcome)[1:5] == [10.0, 14.9, 12.4, 12.4]
+    assert lengths_s(outcome)[1:5] == [10.0, in_flight_s, 12.4, 12.4]
     assert set(outcome.step_batches) == {12} and lengths_s(outcome)[-1] == 10.0
 
 
@@ -78,7 +82,7 @@ def test_a_share_that_is_lost_as_the_step_ends_is_computed_while_the_group_forms
     job = JOB | {"microbatches": 3, "standby": 1}
     early, late = (
         play(fault("gpu_fatal", "h3", at_s=at_s), job=job, duration_s=38).longest_step_s()
-        for at_s in (23.0, 29.7)
+        for at_s in (28.0, 29.7)
     )
     assert 14 < early <= late + 0.01 < early + 0.2
 
@@ -86,14 +90,15 @@ def test_a_share_that_is_lost_as_the_step_ends_is_computed_while_the_group_forms
 def test_a_standby_that_shares_makes_steps_shorter_until_it_is_needed():
     job = JOB | {"microbatches": 5, "standby": 1}
     outcome = play(DEATH, job=job, duration_s=90).outcome
-    assert lengths_s(outcome)[:4] == [8.4, 8.4, 11.6, 10.0] and lengths_s(outcome)[-1] == 8.4
+    assert lengths_s(outcome)[:4] == [8.4, 8.4, 10.0, 10.0] and lengths_s(outcome)[-1] == 8.4
     assert set(outcome.step_batches) == {20}
 
 
-def test_with_one_only_the_step_in_flight_is_longer():
+@pytest.mark.parametrize(("death", "in_flight_s"), [(DEATH, 12.4), (LATE_DEATH, 14.9)])
+def test_with_one_only_the_step_in_flight_is_longer(death, in_flight_s):
     job = JOB | {"microbatches": 3, "standby": 1}
-    outcome = play(DEATH, job=job, duration_s=90).outcome
-    assert [each for each in lengths_s(outcome) if each > 10.2] == [14.9]
+    outcome = play(death, job=job, duration_s=90).outcome
+    assert [each for each in lengths_s(outcome) if each > 10.2] == [in_flight_s]
     assert set(outcome.step_batches) == {12} and set(outcome.step_members) == {4}
 
 

@@ -15,6 +15,8 @@ from firstfault.rank.driver.doubt import NO_DOUBT, Doubt
 from firstfault.rank.driver.effects import Reduce
 from firstfault.rank.shares import Share
 
+MAX_ROOM = 2  # each spare place costs every step a transfer: journal/spare-places-in-a-pipeline.md
+
 
 class Said(NamedTuple):
     """What a rank tells its twins before a sum."""
@@ -40,6 +42,7 @@ class Hand(Struct):
     replica: int
     total: int
     deals_homes: bool = False
+    keeps_room: bool = False  # the script's schedule can leave places empty
     step: int = -1
     share: Share = ()
     members: tuple[int, ...] = ()  # of the step before
@@ -63,6 +66,14 @@ class Hand(Struct):
     @property
     def home(self) -> Share:
         return self._home_of(self.replica)
+
+    @property
+    def room(self) -> int:
+        """The spare places that each round needs, so that the rest can take one lost share."""
+        if not self.keeps_room or self.deals_homes or self.job.pp == 1 or self.homes == 1:
+            return 0
+        needed = -(-self.total // (self.homes * (self.homes - 1)))
+        return needed if needed <= MAX_ROOM else 0
 
     def open(self, step: int, total: int, members: tuple[int, ...], seated: seats.Seated) -> None:
         self.step, self.total, self.members, self.seated = step, total, members, seated
@@ -113,11 +124,22 @@ class Hand(Struct):
         if self.heard or self.has_taken:
             return None
         opening = self.step, self.total, self.members, self.seated
-        said, deal = _foreseen(self.job, self.deals_homes, opening, present)
+        said, deal = _foreseen(self.job, self.deals_homes, self.room, opening, present)
         if deal.fits:
             return None
         self.hear(deal, said.get(self.replica) or self.say(True, False))
         return deal
+
+    def fill(self, present: tuple[int, ...]) -> Share:
+        """Takes the deal that it foresees, if its spare places hold what it gains. Returns that."""
+        if not present or self.foresee(present) is None or self.is_to_count:
+            return ()
+        kept = len(self.share)
+        if self.dealt[:kept] != self.share or len(self.dealt) > kept + self.room:
+            return ()
+        gained = self.take_dealt() or ()
+        self.awaited_load = self.load_of(self.most)  # a twin may have been too far on
+        return gained
 
     def deal(self, said: Mapping[int, Said], doubt: Doubt) -> Deal:
         held = {replica: each.computed for replica, each in said.items() if each.counts}
@@ -180,6 +202,7 @@ class Hand(Struct):
 def _foreseen(
     job: Job,
     deals_homes: bool,
+    room: int,
     opening: tuple[int, int, tuple[int, ...], seats.Seated],
     present: tuple[int, ...],
 ) -> tuple[Mapping[int, Said], Deal]:
@@ -188,6 +211,10 @@ def _foreseen(
     hand.open(*opening)
     shadows, known = hand.shadows(present), sorted(set(present).intersection(hand.members))
     said = {r: Said(hand.total, deals_homes, hand.share_of(r), r not in shadows) for r in known}
+    counted = {replica: each for replica, each in said.items() if each.counts}
+    # A shadow would have to drop its gradient, and so could not take a part within its round.
+    if room and counted and (deal := hand.deal(counted, NO_DOUBT)).most <= room:
+        return said, deal
     return said, hand.deal(said, NO_DOUBT)
 
 

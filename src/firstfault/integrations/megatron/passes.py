@@ -6,7 +6,7 @@ What Megatron derives from counts over the whole batch waits until the step is d
 """
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from functools import partial
 from itertools import tee
 from typing import Any
@@ -22,9 +22,11 @@ from megatron.core.utils import get_model_config
 
 from firstfault.integrations.megatron import settings, state
 from firstfault.integrations.megatron.experts import Experts
+from firstfault.integrations.megatron.room import Room
 from firstfault.integrations.megatron.weights import Weights
 from firstfault.torch import RefusalError, Step, Training
 from firstfault.torch.checks.seal import EVERYTHING
+from firstfault.torch.loop.work import Work
 from firstfault.torch.state.tracked import Stateful
 
 MAX_LOSSES = 64  # that a loss function reports
@@ -88,7 +90,15 @@ class Passes:
         self, step: Step, first_sample: int, forward_step: ForwardStep, data: Data, **options: Any
     ) -> bool:
         """Returns whether the step is decided. `options` go to Megatron's schedule."""
-        first_batch = self._job.batches
+        first_batch, room = self._job.batches, Room(self._chunks, options)
+
+        def numbered(batches: Iterable[int]) -> list[int]:
+            return self.numbers(first_sample, (each - first_batch for each in batches))
+
+        def fill(dealt: Work, numbers: list[int]) -> tuple[int, Any]:
+            numbers += (gained := numbered(dealt.fill()))
+            return len(gained), data(gained)[0] if gained else None
+
         self.weights.begin_attempt()
         self._experts.clear()
         for each in self._sums:
@@ -99,21 +109,23 @@ class Passes:
                 continue
             self._clear_gradients()  # any have been set aside, and the buckets must begin anew
             self._are_clear = False
-            numbers = self.numbers(first_sample, (each - first_batch for each in dealt.to_do))
+            numbers, spare = numbered(dealt.to_do), dealt.keep_room() if room.is_possible else 0
             # Each is drawn only as it begins, so twins' positions compare when their shares differ.
             drawn = (batch for batch in dealt for _ in range(self.group))
             paced = (number for _, number in zip(drawn, numbers, strict=True))
-            iterators = data(numbers)
-            with self._summing(len(numbers)):
+            iterators, places = data(list(numbers)), len(numbers) + spare
+            seeded = self._seeded(forward_step, tee(paced, len(self._chunks)))
+            roomy = room.after(len(numbers), seeded, partial(fill, dealt, numbers))
+            with self._summing(places, room), roomy if spare else nullcontext(seeded) as each_pass:
                 reports = get_forward_backward_func()(
-                    forward_step_func=self._seeded(forward_step, tee(paced, len(self._chunks))),
+                    forward_step_func=each_pass,
                     data_iterator=iterators if iterators[1:] else iterators[0],
                     model=self._chunks,
-                    num_microbatches=len(numbers),
+                    num_microbatches=places,
                     **options,
                 )
             next(paced, None)  # which ends the last
-            self._note_losses(reports)
+            self._note_losses(reports[: len(numbers)])
         self._are_clear = False
         return self._job.reduce(step)
 
@@ -133,14 +145,14 @@ class Passes:
         self._job.end(step)
 
     @contextmanager
-    def _summing(self, running: int) -> Iterator[None]:
+    def _summing(self, running: int, room: Room) -> Iterator[None]:
         config = self._config
         before = config.grad_scale_func, config.finalize_model_grads_func
         scale = config.grad_scale_func or self._scale_loss
         divisor = 1 if config.calculate_per_token_loss else running  # which Megatron applies
         config.grad_scale_func = lambda loss: scale(loss) * divisor
         config.finalize_model_grads_func = partial(
-            self._finalize, before[1] or finalize_model_grads
+            self._finalize, before[1] or finalize_model_grads, room
         )
         try:
             yield
@@ -165,8 +177,9 @@ class Passes:
         return forward_step
 
     def _finalize(
-        self, plain: Any, chunks: list[Any], tokens: torch.Tensor | None, **options: Any
+        self, plain: Any, room: Room, chunks: list[Any], tokens: torch.Tensor | None, **options: Any
     ) -> None:
+        room.begin_sums()
         if tokens is not None:  # which only the last stage has counted
             dist.all_reduce(tokens, group=parallel_state.get_pipeline_model_parallel_group())
             dist.all_reduce(tokens, group=_data_group())

@@ -9,6 +9,7 @@ vote         what rides on a vote, and how twins' digests are judged
 doubt        why a step is held, and which batches are repeated
 regroup      what a new view's claims add up to
 redeal       taking a part of a lost share, before the new group has formed
+room         spare places in a round, which that part fills if the news comes in time
 group        the group across replicas: forming it, copying state, and reducing
 absence      what a rank that is out of the view checks before it asks to come back
 saves        which checkpoints this rank has written, and which are complete

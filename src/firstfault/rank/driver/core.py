@@ -171,6 +171,11 @@ class Driver:
             self._regroup(self._stepping)
         return self._advance()
 
+    def come_to_room(self) -> list[Effect]:
+        """Its round has spare places, which come next. All its replica's ranks say so, or none."""
+        self._script.wait_in("room")
+        return self._advance()
+
     def offer(self, has_a_share: bool = False) -> list[Effect]:
         """The rank has its own gradient, and keeps it until it is answered."""
         self._script.wait_in("offer")
@@ -503,6 +508,7 @@ class Driver:
             self.phase = "stepping"
             self._stepping.open(settlement)
             self._stepping.go_on_without_the_stale(settlement)
+            self._stepping.redeal(settlement)
 
     def _stay_out(self) -> None:
         word, self._word = self._word, None

@@ -50,6 +50,9 @@ class Claim(Struct, frozen=True, array_like=True):
     checkpoint: Checkpoint | None
     flags: int = 0  # that its last step's vote gave
     held_flags: int = 0  # its own, for the next
+    has_room: bool = False  # it may yet come to spare places in the step that is to be settled on
+    granted_in: int = NOTHING  # the latest view in which its replica has agreed to fill them
+    has_dealt: bool = False  # its replica has taken a deal of the next step, or agreed to
 
     @property
     def prepared(self) -> Mark:
@@ -79,6 +82,9 @@ class Settlement(Struct, frozen=True, array_like=True, omit_defaults=True, tag=T
     heard_step: int = 0
     checkpoint: Checkpoint | None = None
     flags: int = 0
+    has_room: bool = False  # some rank has
+    has_dealt: bool = False  # likewise
+    granted_in: dict[int, int] = {}  # replica -> the latest that a rank knows of, if the rest lag
 
     @property
     def is_in_a_loop(self) -> bool:
@@ -107,6 +113,7 @@ def settle(claims: Claims) -> Settlement:
         is_aligned = claim.prepared == mark and mark.step == 0  # which its script never sees
         replicas[claim.replica].append(replace(claim, at=mark) if is_aligned else claim)
     tries = {r: {claim.attempts for claim in own} for r, own in replicas.items()}
+    grants = {r: {claim.granted_in for claim in own} for r, own in replicas.items()}
     working = {r for r, own in replicas.items() if _works_from(own, mark, max(tries[r]))}
     whole = {r for r, own in replicas.items() if {claim.at for claim in own} == {mark} != {NOWHERE}}
     copied, stale = whole - working, replicas.keys() - whole - working
@@ -126,6 +133,9 @@ def settle(claims: Claims) -> Settlement:
         heard_step=max(claim.heard_step for claim in everyone),
         checkpoint=max((c.checkpoint for c in everyone if c.checkpoint), default=None),
         flags=_flags(everyone, mark),
+        has_room=any(claim.has_room for claim in everyone),
+        has_dealt=any(claim.has_dealt and claim.at == mark for claim in everyone),
+        granted_in={r: max(each) for r, each in sorted(grants.items()) if len(each) > 1},
     )
 
 

@@ -58,7 +58,7 @@ class Background:
                 process.effects.append(Post(effect.to, effect.message))
             case effects.Decided() | effects.Begin() | effects.Again() | effects.Redo():
                 process.answer = effect
-            case effects.More():
+            case effects.More() | effects.Fill():
                 process.answer = effect
             case effects.Left() | effects.Overtaken() | effects.Alone() | effects.Fenced():
                 process.answer = effect

@@ -157,6 +157,12 @@ class Batches:
             self.principal = -1 if self.principal in deal.changed else self.principal
         return deal is not None
 
+    def fill(self, present: tuple[int, ...]) -> Share:
+        """What it gains within its round."""
+        if gained := self.hand.fill(present):
+            self.share, self._is_shadow, self.principal = self.hand.share, False, -1
+        return gained
+
     def take_dealt(self) -> tuple[Share, bool] | None:
         """What it must now compute, and whether that adds to its gradient or replaces it."""
         hand, before = self.hand, self.hand.share

@@ -19,12 +19,14 @@ SUM_S, COPY_S, WEIGHTS_S = 0.24, 0.88, 0.12
 # Estimated: what a step sends inside its replica, by kind of channel. Its passes' times hold that,
 # so only a slow link adds to them.
 TRAFFIC_S = {"tp": SUM_S, "pp": 0.05}
+# Estimated: an empty spare place holds a step for one of its 32 transfers between two stages.
+EMPTY_S = TRAFFIC_S["pp"] / 32
+FORWARD_SHARE = 1 / 3  # of a microbatch's time, since its backward pass does twice the arithmetic
 # Estimated: a real joiner's weights come by TCP, so all eight ranks' through one port. Goodput is
 # charged the difference at each rejoin. Lost time is not.
 SHARED_PORT_FACTOR = 8
-# Measured on an H200, as an upper bound: a step's checks and copies took 64 ms for 5.25 GB
-# of gradients with plain operators. The shipped kernels move fewer bytes, and have not been timed.
-CHECKS_S = 0.064 * 6 / 5.25
+# Measured on an H200: a step's checks and copies took 19.5 ms for 5.25 GB of gradients.
+CHECKS_S = 0.0195 * 6 / 5.25
 # Estimated: the writer copies its state to the host at 50 GB/s, and twins twice hash theirs at
 # 3 TB/s.
 SAVE_S = 44 / 50 + 2 * 44 / 3000
@@ -40,6 +42,15 @@ def passes_after_a_save(replicas: int, has_shadows: bool) -> int:
     return 0 if has_shadows or replicas == 1 else 1 if replicas >= 5 else 2
 
 
+def room_at(microbatches: int, stages: int) -> float:
+    """How far through a round of one forward, one backward its first stage comes to a spare place.
+
+    Counted from Megatron's schedule. Later stages come there later, and are given no credit for it.
+    """
+    done = microbatches if microbatches >= stages else microbatches * FORWARD_SHARE
+    return done / (microbatches + stages - 1)
+
+
 class Costs(NamedTuple):
     form_s: float  # for each new group across replicas, in the background
     sum_s: float  # a part of `step_s`
@@ -47,6 +58,7 @@ class Costs(NamedTuple):
     copy_s: float
     weights_s: float  # the first part of `copy_s`
     save_s: float  # for which a checkpoint holds the job
+    empty_s: float  # for each spare place in a round
 
     def traffic_s(self, kind: str) -> float:
         """A step's, on one channel of this kind."""
@@ -54,5 +66,6 @@ class Costs(NamedTuple):
 
     @classmethod
     def of(cls, step_s: float) -> "Costs":
-        scaled = (each / STEP_S * step_s for each in (SUM_S, CHECKS_S, COPY_S, WEIGHTS_S, SAVE_S))
+        costs_s = SUM_S, CHECKS_S, COPY_S, WEIGHTS_S, SAVE_S, EMPTY_S
+        scaled = (each / STEP_S * step_s for each in costs_s)
         return cls(min(FORM_S, MAX_FORM_SHARE * step_s), *scaled)

@@ -6,7 +6,7 @@ unchanged script has no driver: it meets the others once, and sums its gradient 
 """
 
 from collections.abc import Sequence
-from math import inf
+from math import ceil, inf
 
 from firstfault.agent.core.contract import METRIC_PREFIX
 from firstfault.job.view import Checkpoint
@@ -15,6 +15,7 @@ from firstfault.rank.driver import effects
 from firstfault.rank.driver.group import donors_of
 from firstfault.rank.routes import address, members_of
 from firstfault.rank.shares import Share
+from firstfault.sim.rank.costs import room_at
 from firstfault.sim.rank.device import Device, Planned
 from firstfault.sim.rank.effects import (
     Applied,
@@ -50,6 +51,8 @@ class Trainer:
         self._began_s = self._due_s = self._computed_before_s = 0.0
         self._pace = 1.0  # the share of their times that its passes take
         self._load = 0.0  # of the rounds that it has timed, as `Batches.load_of` gives it
+        self._room_in_s = inf  # of computing, until it comes to its round's spare places
+        process.batches.hand.keeps_room = not workload.traced
         self._right = 0  # its own gradient, as a sound GPU computes it
         # Seams for faults.
         self.slowdown = 1.0
@@ -99,7 +102,8 @@ class Trainer:
                     self._begin_attempt(answer)
                 process.gradient = yield from self._attempt(answer.step)
             process.become("running")
-            answer = yield from process.ask(driver.offer(bool(process.batches.total)))
+            may_grow = bool(process.batches.total) and not process.batches.hand.has_taken
+            answer = yield from process.ask(driver.offer(may_grow))
         if isinstance((yield from process.ask(driver.leave(save=True))), effects.Alone):
             yield from self._raise("RuntimeError: this rank left the loop, but others train on")
         process.become("finished")
@@ -237,7 +241,9 @@ class Trainer:
         if step >= self.stalls_at:
             self.struck_by.append("storage_stall")
             process.hung.add("storage")
-        right = yield from self._rounds(step, self._share_of(of), opens=True)
+        is_own = of == self._worker.replica and not process.batches.is_witness
+        fills = is_own and not process.is_warming_up
+        right = yield from self._rounds(step, self._share_of(of), opens=True, fills=fills)
         gradient = self._result(step, of, right)
         if process.checks and self._updated_at == step:  # by now its checkpoint is saved
             process.weights, self._updated_at = process.checks.updated(process.weights), -1
@@ -261,7 +267,9 @@ class Trainer:
             return right
         return checks.computed(step, of, right, batches.holds_the_odd_one(self._share_of(of)), adds)
 
-    def _rounds(self, step: int, share: Share, opens: bool = False) -> Work[int]:
+    def _rounds(
+        self, step: int, share: Share, opens: bool = False, fills: bool = False
+    ) -> Work[int]:
         """A larger share has more passes, not longer ones. Returns its gradient."""
         process, batches, gradient = self._process, self._process.batches, 0
         load = 1.0 if process.is_warming_up else batches.load_of(share)
@@ -270,6 +278,8 @@ class Trainer:
         operations = self._plan(schedule)
         if load != 1:
             times_s = [time_s * load / rounds for time_s in times_s]
+        if fills and rounds == 1 and batches.hand.room:
+            self._room_in_s = sum(times_s) * room_at(len(share), process.job.pp)
         for number in range(rounds):
             self._device.begin(operations.queue, self._attempts)
             self._attempts += 1
@@ -283,6 +293,7 @@ class Trainer:
             if process.job.elastic and not operations.passes[-1]:
                 yield from self._device.run(0)
         process.attempt_s = (process.computed_s - self._computed_before_s) / (self._load or 1)
+        share = batches.share if fills else share
         return weighted(gradient, step, share) if batches.total else gradient
 
     def _plan(self, schedule: Schedule) -> StepOperations:
@@ -354,12 +365,39 @@ class Trainer:
         yield from process.while_hung() if workload.computes_unseen else self._device.await_cpu()
         # Communication overlaps computing, up to a point, as it does in a real step.
         began_s = max(self._due_s, process.now.mono_s - workload.overlap_s)
-        time_s *= self._pace * self.slowdown
-        self._due_s = began_s + time_s
+        scale, room_in_s = self._pace * self.slowdown, self._room_in_s
+        self._room_in_s -= time_s
+        if room_in_s < time_s:
+            self._room_in_s, self._due_s = inf, began_s + room_in_s * scale
+            yield from self._fill(scale)
+            began_s = self._due_s - room_in_s * scale
+        self._due_s = began_s + time_s * scale
         yield from process.sleep_until(self._due_s)
-        process.computed_s += time_s
+        process.computed_s += time_s * scale
         if process.job.elastic and not workload.computes_unseen:
             process.move()
+
+    def _fill(self, scale: float) -> Work[None]:
+        """As Megatron's adapter does. A batch in a spare place adds only its own passes."""
+        process, batches = self._process, self._process.batches
+        yield from process.sleep_until(self._due_s)
+        yield from process.while_hung()
+        answer = yield from process.ask(self._driver.come_to_room())
+        before = batches.load_of(batches.share)
+        gained = batches.fill(answer.members) if isinstance(answer, effects.Fill) else ()
+        self._due_s = max(self._due_s, process.now.mono_s - self._workload.overlap_s)
+        self._due_s += (batches.hand.room - len(gained)) * self._workload.costs.empty_s
+        if not gained:
+            return
+        self._tell_of_extra_work(process.step)
+        load = batches.load_of(batches.share) - before
+        self._load += load
+        for _ in range(passes := ceil(load * self._workload.passes)):
+            process.move()
+            self._due_s += (time_s := load * process.job.timing.step_s * scale / passes)
+            yield from process.sleep_until(self._due_s)
+            process.computed_s += time_s
+        process.move()
 
     def _apply(
         self, step: int, view: int, members: tuple[int, ...], batches: Share | None = None

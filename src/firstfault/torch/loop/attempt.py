@@ -9,7 +9,7 @@ from firstfault.torch.loop.apart import Rooms
 from firstfault.torch.loop.commit import CommitPoint
 from firstfault.torch.loop.dealer import Dealer
 from firstfault.torch.loop.inputs import Inputs, Repeat
-from firstfault.torch.loop.work import Round, Work, seed_for
+from firstfault.torch.loop.work import Round, Spare, Work, seed_for
 from firstfault.torch.state import data_ranks, digests
 from firstfault.torch.state.randomness import Randomness
 from firstfault.torch.transport.runtime import Runtime
@@ -88,7 +88,9 @@ class Attempt:
         if point.dealer:
             rounds = point.dealer.rounds(batches) or [Round(())]
             own = self._own_seed(seed, point.dealer)
-            self.work = Work(rounds, own, self._state, self._position, self._rooms)
+            is_own = point.holds_state and not self.repeat
+            spare = Spare(point.dealer.keep_room, point.dealer.fill if is_own else tuple)
+            self.work = Work(rounds, own, self._state, self._position, self._rooms, spare)
             self.work.is_checked = is_checked or point.course.is_check_due(point.checkpoint_steps)
 
     def _own_seed(self, seed: int, dealer: Dealer) -> int | str:

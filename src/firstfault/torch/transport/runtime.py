@@ -169,6 +169,11 @@ class Runtime:
             self._changed.wait_for(lambda: self._orders)
             return self._orders.popleft()
 
+    def await_order(self, kind: type[T]) -> T:
+        """Any other stays for the commit point."""
+        with self._changed:
+            return self._changed.wait_for(lambda: self.take_orders(kind))[0]
+
     def take_orders(self, kind: type[T]) -> list[T]:
         with self._changed:
             taken = [order for order in self._orders if isinstance(order, kind)]
