@@ -120,7 +120,7 @@ class Raising(Crowd):
     def hear(self, name, message, now_s):
         host, was_down = self.hosts[name], self._is_down(self.hosts[name])
         super().hear(name, message, now_s)
-        if was_down and not self._is_down(host):
+        if was_down and self.how.each_rank and not self._is_down(host):
             host.told = ("down",)  # so it reports that its new ranks move
 
     def dying(self, name, death):

@@ -104,3 +104,16 @@ def test_a_dead_hosts_heartbeats_pass_as_repeats():
     number = driver.beat.still
     driver.wait(5.0)
     assert number and driver.beat.still == number
+
+
+@pytest.mark.parametrize(("hosts", "reports"), [(128, ["moving"]), (16_000, [])])
+def test_the_hosts_of_a_large_job_do_not_all_report_that_they_have_restarted(hosts, reports):
+    driver = training(hosts)
+    die(driver, RANKS)
+    driver.wait(0.1)
+    driver.effects.clear()
+    view = View(number=1, epoch=1, regroup=1, lineage=1)
+    driver.do("on_message", "c0", orders(2, view, job=driver.job))
+    driver.wait(5.0)
+    assert (driver.beat.duties[0].generation, driver.beat.untold) == (1, "")
+    assert [event.kind for event in driver.events()] == reports

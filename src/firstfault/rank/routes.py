@@ -56,7 +56,8 @@ def address(topology: Topology, view: View, rank: int) -> Address:
 
 def twin_for(topology: Topology, view: View, rank: int, attempt: int) -> Address | None:
     """A twin that trains. Each stage of a replica starts at another, to spread the load."""
-    twins = [twin for twin in topology.twins(rank) if view.trains(topology.replica(twin))]
+    out = {*view.healing, *view.parked}
+    twins = [twin for twin in topology.twins(rank) if topology.replica(twin) not in out]
     turn = topology.stage(rank) + attempt
     return address(topology, view, twins[turn % len(twins)]) if twins else None
 

@@ -132,7 +132,10 @@ class Reporter:
             self.want(kind or "stall")
         current = self._supervisor.current
         if self._told and current and not self._stillness.any_stalled:
-            self.want("moving")  # also if the ranks that it told of have been replaced
+            if self._told_only_of_the_dead():
+                self._told = ""
+            else:
+                self.want("moving")  # also if the ranks that it told of have been replaced
         for process in current:
             at = process.progress
             if at.view > self.view:  # ranks gossip views, so they can be ahead of their agent
@@ -262,6 +265,18 @@ class Reporter:
         elif self._port_settles_at_s <= now_s:
             self._port_settles_at_s = inf
             self.want("probe")
+
+    def _told_only_of_the_dead(self) -> bool:
+        """Coordinators have dropped such a report, so a large job's hosts need not all amend it."""
+        shot = self._recorder.latest.snapshot if self._recorder.latest else None
+        if self.pace.pushes or not shot or shot.view >= self._regroup:
+            return False
+        oldest = min(process.generation for process in self._supervisor.current)
+        return (
+            not (shot.probes or shot.lookups or shot.ports or shot.port_down_s is not None)
+            and any(at.state == "crashed" for at in shot.positions)
+            and all(at.generation < oldest and not at.dormant for at in shot.positions)
+        )
 
     def _is_routine(self, now: Now) -> bool:
         """Whether nobody has asked, and waiting cannot end here, nor was last said to."""
