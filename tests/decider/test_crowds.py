@@ -10,8 +10,9 @@ from firstfault.attribution import bundle as bundles
 from firstfault.attribution.rules import attribute, examine
 from firstfault.coordinator.backlog import MAX_BATCH_BYTES, Backlog
 from firstfault.coordinator.decider.investigation import Investigation
-from firstfault.evidence.batch import seal
+from firstfault.evidence.batch import Batch, seal
 from firstfault.job.spec import Job
+from firstfault.wire.messages import Heartbeat
 from tests.attribution.scene import Scene
 from tests.decider.site import Site
 from tests.store.batches import batch
@@ -132,6 +133,16 @@ def test_an_unlike_death_takes_its_turn_with_the_crowd_that_fills_a_front():
         backlog.add(f"h{n}", fault(f"h{n}"), pressing=True)
     backlog.add("odd", replace(fault("odd"), kinds={"software/oom_kill": 1}), pressing=True)
     assert [host for host, _ in backlog.take(3).messages] == ["h0", "odd", "h1"]
+
+
+def test_a_crowd_of_deaths_leaves_room_for_a_heartbeat_in_each_run():
+    backlog = Backlog()
+    for n in range(100):
+        backlog.add(f"h{n}", fault(f"h{n}"), pressing=True)
+        backlog.add(f"h{n}", Heartbeat(1, 0, 0, 0, (), True))
+    for _ in range(3):
+        kinds = [type(message) for _, message in backlog.take(8).messages]
+        assert kinds == [Batch] * 7 + [Heartbeat]
 
 
 class Crowded(Site):
