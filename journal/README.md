@@ -66,6 +66,7 @@ These twenty decisions shape the product most.
 - [A restarted script that does not resume](restarts-are-asked-for.md)
 - [Views that no member hears](views-that-no-member-hears.md)
 - [Orders as amendments](orders-as-amendments.md)
+- [Overlapping faults](overlapping-faults.md)
 - [One state for each replica](a-replicas-states.md)
 - [Convict by test](convict-by-test.md)
 - [Derive what a host is owed](derive-what-a-host-is-owed.md)

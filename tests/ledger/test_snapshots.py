@@ -31,7 +31,7 @@ SEEDS = range(int(os.environ.get("SNAPSHOT_SEEDS", "3")))
 # These parts of a decider are not sums of the records: they time or abridge what it does next.
 NOT_FROM_RECORDS = {
     "_dispatcher", "_timed_from", "_checkpointed_at_s", "regrouped_at_step", "_heard_at_s",
-    "_left_at", "_due_at_s", "_regroups",
+    "_left_at", "_due_at_s", "_regroups", "departures",
 }  # fmt: skip
 
 

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.policy import real_timings
-from tests.virtual.scenes import fault
+from tests.virtual.scenes import fault, outcome_of, scene
 
 JOB = {"tp": 1, "pp": 2, "dp": 12, "spares": 16}
 AT_S = 21.3
@@ -35,3 +35,17 @@ def test_more_hangs_than_may_be_asked_at_the_full_rate_are_all_named_early(monke
     monkeypatch.setattr("firstfault.coordinator.decider.inquiry.FEW_HOSTS", 2)
     faults = in_turn(["gpu_hang"], ["h0", "h3", "h4", "h7"], gap_s=0.3)
     assert max(named_after_s(play(faults, for_s=20).outcome, faults)) <= 15.0
+
+
+@pytest.mark.parametrize(("job", "gap_s"), [({}, 1.5), ({"microbatches": 8}, 0.5)])
+def test_hangs_that_cannot_be_of_one_batch_do_not_follow_from_each_other(job, gap_s):
+    """All are in one stage and step, and each one's plan comes while the next still hangs."""
+    hosts = ["h0", "h2", "h4", "h6"]
+    answers = play(in_turn(["gpu_hang"], hosts, gap_s), for_s=60, job=JOB | job).answers
+    assert sorted(host for _, *named in answers for host in named or [""]) == sorted(hosts)
+
+
+def test_the_third_that_hangs_on_a_lost_batch_still_clears_them_all():
+    faults = in_turn(["gpu_hang"], ["h0", "h2", "h4"], gap_s=10.5)
+    scenario = scene(*faults, job=JOB | {"dp": 6}, timing=real_timings.TIMING, duration_s=AT_S + 80)
+    assert outcome_of(scenario).verdicts[-1].outcome == "unattributed"

@@ -10,7 +10,9 @@ It is the job's once it has repeated on a second host. An exception or a wrong o
 than a kill or a hang does, so in the same rank it is the job's whatever came between. All hangs
 look alike, and two hosts do hang together, so a batch is blamed for hangs only on the third host,
 and never for a signal or a wrong operation. Two hosts can share the wrong package, so a wrong
-operation takes a third host too.
+operation takes a third host too. A hang that began before an earlier one's replica had left the
+view cannot be of that one's batch. Nor can one in the same step, unless the job keeps its global
+batch, has standbys, or has gone back.
 """
 
 import dataclasses
@@ -96,22 +98,23 @@ def unless_recurring(facts: Facts, hung: Draft, at: Position, signature: str = H
     view = facts.view.number if healing else at.view
     failure = Failure(hung.hosts[0], at.rank, signature, at.step, at.enqueued, view, healing, False)
     failure = replace(failure, warming_up=at.warming_up)
-    counted = _counted(facts, failure)
-    if recurring := _came_back(facts, counted, hung.links[0]):
+    for_s = at.still_s if signature == HANG else 0.0
+    counted = _counted(facts, failure, for_s)
+    if recurring := _came_back(facts, counted, hung.links[0], for_s):
         return dataclasses.replace(recurring, may_resume=hung.may_resume)
     # A host that keeps entering the wrong operation is at fault each time.
     return dataclasses.replace(hung, failure=counted if signature == HANG else failure)
 
 
-def _counted(facts: Facts, failure: Failure) -> Failure:
-    if not (repeated := _repeated(facts, failure)):
+def _counted(facts: Facts, failure: Failure, for_s: float = 0.0) -> Failure:
+    if not (repeated := _repeated(facts, failure, for_s)):
         return failure
     last = repeated[-1].failure
     return replace(failure, repeats=last.repeats + 1, followed_rank=last.rank == failure.rank)
 
 
-def _came_back(facts: Facts, failure: Failure, evidence: Link) -> Draft | None:
-    repeated = _repeated(facts, failure)
+def _came_back(facts: Facts, failure: Failure, evidence: Link, for_s: float = 0.0) -> Draft | None:
+    repeated = _repeated(facts, failure, for_s)
     before = repeated + (_repeated(facts, repeated[-1].failure) if repeated else [])
     in_that_rank = [each for each in _alike(facts, failure) if each.failure.rank == failure.rank]
     if failure.raised:
@@ -159,8 +162,10 @@ def _alike(facts: Facts, failure: Failure) -> list[Precedent]:
     ]
 
 
-def _repeated(facts: Facts, failure: Failure) -> list[Precedent]:
-    return [each for each in _alike(facts, failure) if _is_repeat(facts, each, failure)]
+def _repeated(facts: Facts, failure: Failure, for_s: float = 0.0) -> list[Precedent]:
+    """`for_s` is how long it has lasted. A hung rank follows later views, so those cannot tell."""
+    earlier = (x for x in _alike(facts, failure) if x.left_s is None or x.left_s >= for_s)
+    return [each for each in earlier if _is_repeat(facts, each, failure)]
 
 
 def _is_repeat(facts: Facts, precedent: Precedent, now: Failure) -> bool:
@@ -177,7 +182,8 @@ def _is_repeat(facts: Facts, precedent: Precedent, now: Failure) -> bool:
         return False  # every new process says step 0, wherever the job is
     same_code = now.raised or shard(then.rank) == shard(now.rank)
     is_next = now.step == then.step + 1 and _may_have_its_batch(facts, then, now)
-    return same_code and (now.step == then.step or is_next)
+    is_own_batch = now.signature == HANG and precedent.step_is_over and not now.healing
+    return same_code and (is_next or (now.step == then.step and not is_own_batch))
 
 
 def _may_have_its_batch(facts: Facts, then: Failure, now: Failure) -> bool:

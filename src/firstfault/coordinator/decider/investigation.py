@@ -15,6 +15,7 @@ from firstfault.attribution.case import Case
 from firstfault.attribution.rules import examine
 from firstfault.attribution.stall_clock import Patience, StallClocks
 from firstfault.coordinator.decider.dates import Dates
+from firstfault.coordinator.decider.departures import Departures
 from firstfault.coordinator.decider.inquiry import (
     FEW_HOSTS,
     PRIME_SUSPECTS,
@@ -58,7 +59,7 @@ class Investigation:
         self._open_evidence, self._incidents = open_evidence, incidents
         self._inquiry = Inquiry(state, open_evidence)
         self._pull = Pull(state, open_evidence)
-        self.dates = Dates()
+        self.dates, self.departures = Dates(), Departures(state, roster)
         self._silences = Silences(state, roster, open_evidence, self.dates)
         self._leavers = Leavers(state, roster, self.dates)
         self.unrecorded_leavers = self._leavers.unrecorded
@@ -212,6 +213,7 @@ class Investigation:
         asides = (r.aside for event in events if event.fault for r in reasons.get(event.host, ()))
         unproved = (why.incident for why in asides if why and why.standing in _UNPROVED)
         behind_s = now_s - roster.read_s(now_s)  # the job may have gone on since
+        precedents = self._incidents.precedents(events)
         bundle = Bundle(
             job=state.job,
             views=tuple(state.views),
@@ -222,7 +224,7 @@ class Investigation:
             moving=roster.is_moving(now_s),
             ended_s=open_evidence.ended_s(events, now_s),
             ruled=self._incidents.ruled(),
-            precedents=self._incidents.precedents(events),
+            precedents=tuple(self.departures.dated(each, now) for each in precedents),
             answered=open_evidence.answered(events),
             crowds=open_evidence.crowds(),
             has_finishes=state.replicas.has_finishes,
