@@ -9,6 +9,7 @@ import warnings
 
 import torch
 from torch import nn
+from torch.utils.data import DataLoader, Dataset, TensorDataset  # noqa: F401  # for the scripts
 
 warnings.simplefilter("ignore")
 torch.set_default_dtype(torch.float64)
