@@ -22,7 +22,7 @@ The adapters told a script that it had many ranks, and gave it a world of one. A
 - **Was the data divided?** Accelerate gives every replica all of it, so a real gather would repeat it. We thought of comparing the replicas' values, but equal counts beside unequal sums would give a wrong ratio. So the gather is real unless accelerate has given data in that hook. Lightning divides no stream, so there a real sum is DDP's whether the script divided it or not.
 - **Two replicas may wait at different meetings**, as when only one logs a key. Each sees the other's file, and goes on without it.
 - **Records are pickles**, as `broadcast_object_list`'s are. Each is [signed](bugs/training/a-meetings-record-could-run-code.md).
-- **Before the trainer is made** no folder is known to be shared, so a barrier still waits for nobody.
+- **Before the trainer is made** no folder is known to be shared, so [a barrier uses the ranks' connections](bugs/training/a-barrier-before-the-trainer-waited-for-nobody.md).
 
 ## Costs
 

@@ -10,7 +10,7 @@ import torch.distributed as dist
 import torch.distributed.nn.functional as differentiable
 from torch.distributed import _functional_collectives as functional
 
-from firstfault.integrations import collectives, world
+from firstfault.integrations import collectives, early_barriers, world
 from firstfault.torch import RefusalError
 
 warnings.simplefilter("ignore")
@@ -58,6 +58,7 @@ world.job, world.size = lambda: SimpleNamespace(dp=3), lambda: 3
 dist.init_process_group("gloo", store=dist.HashStore(), rank=0, world_size=1)
 collectives.install()
 met = []
+early_barriers.barrier = lambda: met.append(1)
 found = {"before the trainer": {"barrier": outcome(dist.barrier)}}
 collectives.Joined.meetings = SimpleNamespace(
     barrier=lambda: met.append(1), broadcast=lambda value: met.append(1) or value

@@ -19,7 +19,6 @@ def printed():
     return subprocess.check_output([sys.executable, script])
 
 
-@pytest.mark.xfail(strict=True, reason="no folder is known to be shared until then")
 def test_a_barrier_before_the_trainer_is_made_waits_for_the_other_replicas():
     assert json.loads(printed())["before the trainer"] == {"barrier": "met"}
 
@@ -27,7 +26,7 @@ def test_a_barrier_before_the_trainer_is_made_waits_for_the_other_replicas():
 def test_every_collective_by_any_import_meets_the_other_replicas_or_is_refused():
     found = json.loads(printed())
     assert set(found.pop("framework").values()) == {"alone"}
-    assert found.pop("before the trainer")["barrier"] in ("alone", "met")
+    assert found.pop("before the trainer")["barrier"] == "met"
     assert len(found["dist"]) > 20 and len(found["nn"]) > 8
     for way, outcomes in found.items():
         real = REAL | {"broadcast_object_list"} if way == "dist" else REAL

@@ -207,6 +207,35 @@ def test_every_division_gives_what_plain_pytorch_does(first_seed):
             assert not (is_split and only_adds and script.passes != "by hand"), script
 
 
+def one_ahead(batches):
+    now = next(batches, None)
+    while now is not None:
+        later = next(batches, None)
+        yield now
+        now = later
+
+
+@pytest.mark.parametrize("read", [list, one_ahead, iter])
+@pytest.mark.parametrize("draws", [True, False])
+def test_passes_that_draw_after_reading_ahead_are_seen_and_then_draw_as_their_batches(read, draws):
+    replica = Replica(Script("", "", "", (), False, "one", "", "clears"))
+
+    def attempt(rounds, read):
+        replica.work, drawn = Work(rounds, 0, replica.state, POSITION, dict), {}
+        before = torch.get_rng_state()
+        step = Step(0, 0, {}, int, lambda it, *_: setattr(it, "reduced", True), int, replica.work)
+        for batches in step.rounds():
+            for batch in read(iter(batches)):
+                drawn[batch] = torch.rand(()).item() if draws else 0
+                replica.script.train(replica.model, batch)
+        assert torch.get_rng_state().equal(before)
+        return replica.work.has_read_ahead, drawn
+
+    whole = Round((0, 1, 2))
+    assert attempt([whole], read)[0] == (draws and read is not iter)
+    assert attempt(whole.split(), read) == (False, attempt([whole], iter)[1])
+
+
 def spoils(edit, told=False):
     """Whether that edit, after each of a usual round's passes, is neither seen nor kept apart."""
     model, buffer = torch.nn.Module(), torch.zeros(1)

@@ -16,7 +16,7 @@ import torch
 import torch.distributed as dist
 from torch.distributed import _functional_collectives as functional
 
-from firstfault.integrations import world
+from firstfault.integrations import early_barriers, world
 from firstfault.integrations.meetings import Meetings
 from firstfault.torch import RefusalError
 
@@ -51,6 +51,10 @@ def install() -> None:
     # These reach a group from C++, but first look it up.
     for name in _LOOKUPS.intersection(vars(functional)):
         setattr(functional, name, _function(getattr(functional, name), "_functional_collectives"))
+
+
+def barrier() -> None:
+    (Joined.meetings or early_barriers).barrier()
 
 
 def refuse(collective: str) -> NoReturn:
@@ -109,8 +113,8 @@ def _method(plain: Callable[..., Any], name: str) -> Callable[..., Any]:
     def method(group: Any, *arguments: Any, **options: Any) -> Any:
         caller = sys._getframe(1)
         if "barrier" in name:
-            if Joined.meetings and _is_meant_for_all(caller):
-                Joined.meetings.barrier()
+            if _is_meant_for_all(caller, through_accelerate=True):
+                barrier()
         elif name == "broadcast":
             if _is_meant_for_all(caller):
                 _broadcast(caller, *arguments, *options.values())
@@ -142,10 +146,11 @@ def _meetings(name: str) -> Meetings:
     return Joined.meetings or refuse(f"torch.distributed.{name} before the trainer is made")
 
 
-def _is_meant_for_all(caller: FrameType) -> bool:
-    """Also through accelerate's helpers, once those can be made real."""
+def _is_meant_for_all(caller: FrameType, through_accelerate: bool = False) -> bool:
+    """Always through accelerate's helpers, once those can all be made real."""
     frame = _behind(caller)
-    while Joined.meetings and frame.f_back and frame.f_code.co_name in _OF_ACCELERATE:
+    through_accelerate |= Joined.meetings is not None
+    while through_accelerate and frame.f_back and frame.f_code.co_name in _OF_ACCELERATE:
         if not world.module_of(frame).startswith(("accelerate.", "firstfault.")):
             break
         frame = frame.f_back

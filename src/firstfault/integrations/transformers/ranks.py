@@ -1,12 +1,13 @@
 """What the script and a loss are told of the job's ranks, where accelerate sees one process."""
 
+import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 
 import accelerate
 import transformers
 
-from firstfault.integrations import world
+from firstfault.integrations import collectives, world
 
 
 class _Pass:
@@ -40,6 +41,22 @@ def install() -> None:
         state.num_processes = property(world.for_the_script(_get_processes, _size), _set_processes)
     for name in "is_world_process_zero", "is_local_process_zero":
         setattr(transformers.TrainerState, name, _noting_who_asks(name))
+    if world.job().dp > 1:
+        arguments.main_process_first = lambda _, local=True, desc="": _first(local)
+        accelerate.PartialState.main_process_first = lambda _: _first(False)
+        accelerate.PartialState.local_main_process_first = lambda _: _first(True)
+
+
+@contextmanager
+def _first(on_each_host: bool) -> Iterator[None]:
+    """In a world of one, every replica would be the main process."""
+    if not (
+        is_main := not (int(os.environ.get("LOCAL_RANK", 0)) if on_each_host else world.rank())
+    ):
+        collectives.barrier()
+    yield
+    if is_main:
+        collectives.barrier()
 
 
 def _size() -> int:

@@ -1,5 +1,6 @@
 """The global random numbers that a script draws from: PyTorch's, Python's and NumPy's."""
 
+import pickle
 import random
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
@@ -20,6 +21,11 @@ class Randomness(NamedTuple):
         on_devices = [torch.cuda.get_rng_state(each) for each in _gpus(devices)]
         of_numpy = numpy.random.get_state(legacy=False)
         return cls(torch.get_rng_state(), random.getstate(), of_numpy, on_devices)
+
+    def is_as(self, other: "Randomness") -> bool:
+        pairs = zip((self.host, *self.devices), (other.host, *other.devices), strict=True)
+        is_same = all(ours.equal(theirs) for ours, theirs in pairs) and self.python == other.python
+        return is_same and pickle.dumps(self.numpy) == pickle.dumps(other.numpy)
 
     def restore(self, devices: Iterable[torch.device] = ()) -> None:
         torch.set_rng_state(self.host)

@@ -8,9 +8,11 @@ Connections are the cluster's usual ones: mutual TLS, given credentials.
 import asyncio
 import atexit
 import errno
+import secrets
 import threading
 from collections import deque
 from collections.abc import Callable, Iterable
+from functools import cache
 from pathlib import Path
 
 import uvloop
@@ -18,7 +20,9 @@ import uvloop
 from firstfault.config.addresses import listening_address, probe_address
 from firstfault.config.cluster import Config
 from firstfault.rank.driver import messages
+from firstfault.rank.fence import Sender
 from firstfault.rank.routes import Address
+from firstfault.rank.run_folder import ADDRESSES, CREDENTIALS, Assignment
 from firstfault.torch.state import own
 from firstfault.torch.transport.notes import Note
 from firstfault.wire import peers
@@ -33,6 +37,12 @@ FRAME_BYTES = 3 * own.MAX_BYTES  # the largest message holds two own states
 LIMITS = ConnectionLimits(FRAME_BYTES, 100_000, 1 << 34, 2 * FRAME_BYTES, 256)
 MAX_RESENT = 32  # more than one rank sends to another in a step
 BIND_PATIENCE_S = 10.0  # for a replaced rank on this host to die and free the port
+
+
+@cache
+def sender_of(seat: Assignment) -> Sender:
+    """Its peers take any other for another process."""
+    return Sender(seat.rank, seat.generation, secrets.randbits(63))
 
 
 class Mesh:
@@ -57,6 +67,19 @@ class Mesh:
             target=self.loop.run_forever, name="firstfault", daemon=True
         )
 
+    @classmethod
+    def of_rank(
+        cls,
+        config: Config,
+        seat: Assignment,
+        ranks_per_host: int,
+        on_message: Callable[[str, Message], None],
+    ) -> "Mesh":
+        if (agents := Path(seat.run_dir, CREDENTIALS)).is_symlink():
+            config = config.model_copy(update={"credentials": agents})
+        me = seat.host, seat.rank
+        return cls(config, me, ranks_per_host, on_message, Path(seat.run_dir, ADDRESSES))
+
     def start(self) -> None:
         self._thread.start()
         atexit.register(self._stop)
@@ -76,6 +99,18 @@ class Mesh:
     def flush(self) -> None:
         """Returns once all that was sent has been handed to its connection."""
         asyncio.run_coroutine_threadsafe(asyncio.sleep(0), self.loop).result()
+
+    def close(self) -> None:
+        """Frees its port for another in this process."""
+
+        async def close() -> None:
+            self._keep_only(lambda _: False)
+            self._listener.close()
+            await asyncio.sleep(0)
+
+        asyncio.run_coroutine_threadsafe(close(), self.loop).result()
+        atexit.unregister(self._stop)
+        self._stop()
 
     def _stop(self) -> None:
         """uvloop's callbacks crash an interpreter that is shutting down."""
@@ -102,7 +137,7 @@ class Mesh:
         give_up_s = self.loop.time() + BIND_PATIENCE_S
         while True:
             try:
-                await self._network.listen(
+                self._listener = await self._network.listen(
                     address, accepts, lambda peer, got: self._receive(peer.peer.name, got)
                 )
                 return

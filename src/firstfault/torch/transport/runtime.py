@@ -6,13 +6,11 @@
 """
 
 import copy
-import secrets
 import threading
 import time
 from collections import deque
 from collections.abc import Callable
 from functools import partial
-from pathlib import Path
 from typing import Any, NoReturn, TypeVar
 
 from msgspec.structs import replace
@@ -26,12 +24,11 @@ from firstfault.rank.driver.core import RESEND_S, Driver
 from firstfault.rank.driver.effects import Effect
 from firstfault.rank.fence import Sender
 from firstfault.rank.routes import Address, address, twin_for
-from firstfault.rank.run_folder import ADDRESSES, CREDENTIALS
 from firstfault.rank.watch.publisher import Publisher
 from firstfault.torch.loop.course import Course
 from firstfault.torch.transport import groups
 from firstfault.torch.transport.groups import Group
-from firstfault.torch.transport.mesh import Mesh, Message
+from firstfault.torch.transport.mesh import Mesh, Message, sender_of
 from firstfault.torch.transport.notes import Ask, Borrow, HowFar, Note, Passed, Told
 from firstfault.torch.transport.position import Position
 
@@ -52,15 +49,10 @@ class Runtime:
         )
         job, view = self.client.orders()
         self.topology = Topology(job)
-        self.sender = Sender(assignment.rank, assignment.generation, secrets.randbits(63))
+        self.sender = sender_of(assignment)
         self.driver = Driver(self.topology, self.sender, view, assignment.host, checkpoint_steps)
         self.replica, self.shard = self.driver.replica, self.topology.shard(assignment.rank)
-        if (agents := Path(assignment.run_dir, CREDENTIALS)).is_symlink():
-            config = config.model_copy(update={"credentials": agents})
-        self.mesh = Mesh(
-            config, (assignment.host, assignment.rank), self.job.ranks_per_host, self._receive,
-            Path(assignment.run_dir, ADDRESSES),
-        )  # fmt: skip
+        self.mesh = Mesh.of_rank(config, assignment, self.job.ranks_per_host, self._receive)
         self.on_view: Callable[[View], None] = lambda _: None
         self.on_serve: Callable[[effects.Serve, Group], None] = lambda *_: None
         self.on_borrow: Callable[[Borrow], None] = lambda _: None
