@@ -56,10 +56,17 @@ def address(topology: Topology, view: View, rank: int) -> Address:
 
 def twin_for(topology: Topology, view: View, rank: int, attempt: int) -> Address | None:
     """A twin that trains. Each stage of a replica starts at another, to spread the load."""
-    out = {*view.healing, *view.parked}
-    twins = [twin for twin in topology.twins(rank) if topology.replica(twin) not in out]
-    turn = topology.stage(rank) + attempt
-    return address(topology, view, twins[turn % len(twins)]) if twins else None
+    own = topology.replica(rank)
+    others = _others(topology.alike(own), own, view.healing + view.parked)
+    if not others:
+        return None
+    replica = others[(topology.stage(rank) + attempt) % len(others)]
+    return address(topology, view, topology.data_group(rank)[replica])
+
+
+@lru_cache(maxsize=16)
+def _others(alike: range, own: int, out: tuple[int, ...]) -> tuple[int, ...]:
+    return tuple(sorted(set(alike).difference(out, [own])))
 
 
 def twins_that_left(topology: Topology, before: View, view: View, rank: int) -> tuple[Address, ...]:

@@ -63,8 +63,7 @@ class Group:
         self.reducing = False
         self.lacking: tuple[int, ...] = ()  # the twins that the shell's own operation waits for
         self._has_served = False
-        twins = topology.data_group(self._rank)
-        exchange.effects.append(Form(self.number, tuple(map(twins.__getitem__, self.members))))
+        exchange.effects.append(Form(self.number, self.members, topology.data_group(self._rank)))
 
     @property
     def is_free(self) -> bool:

@@ -145,7 +145,8 @@ class Batches:
         return self.hand.say(is_witness, self.shadows(present))
 
     def deal(self, said: Mapping[int, bytes], doubt: Doubt) -> bytes:
-        return encode(self.hand.deal({r: _SAID.decode(data) for r, data in said.items()}, doubt))
+        hand = self.hand
+        return _dealt(hand.job, hand.total, hand.seated, tuple(sorted(said.items())), doubt)
 
     def hear(self, data: bytes, own: Said) -> Deal:
         self.hand.hear(deal := _DEAL.decode(data), own)
@@ -184,6 +185,14 @@ class Batches:
 
     def share_of(self, replica: int) -> Share:
         return (replica,) if self.is_plain else self._lent[replica]
+
+
+@lru_cache(maxsize=1)  # a host's ranks are each the root of a tree, and hear the same
+def _dealt(
+    job: Job, total: int, seated: Seated, said: tuple[tuple[int, bytes], ...], doubt: Doubt
+) -> bytes:
+    hand = Hand(job, said[0][0], total, seated=seated)
+    return encode(hand.deal({replica: _SAID.decode(data) for replica, data in said}, doubt))
 
 
 @lru_cache(maxsize=2)

@@ -90,7 +90,7 @@ class Twins:
 
     def _introduce(self, asked: effects.Form) -> _Job:
         yield from self._spend(ABORT_SHARE * self._costs.form_s)
-        is_first = asked.ranks[0] == self._process.sender.rank
+        is_first = asked.members[0] == self._driver.replica
         self._process.asked += self._driver.introduce(asked.group, NCCL_ID if is_first else b"")
 
     def _connect(self, asked: effects.Connect) -> _Job:
