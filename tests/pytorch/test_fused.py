@@ -57,7 +57,7 @@ def test_a_copy_is_scaled_as_by_mul_and_writes_nowhere_else(device, dtype, offse
     parts = dict(enumerate(torch.randn(n, device=device).to(dtype) for n in LENGTHS + LONG))
     rooms = {at: part.new_full([len(part) + 32], 7) for at, part in parts.items()}
     targets = {at: rooms[at][offset : offset + len(part)] for at, part in parts.items()}
-    hashed = fused.copy(parts, targets, 1 / 3)
+    hashed = fused.copy(parts, targets, 1 / 3, {(device, dtype)})
     assert checksums.finish([*hashed.values()]) == plain_hashes(parts.values())
     for at, part in parts.items():
         expected = torch.full_like(rooms[at], 7)
@@ -70,7 +70,7 @@ def test_tensors_that_the_kernels_cannot_read_are_checked_beside_the_others(devi
     parts = [square, square.T, square[:, ::2], square.double(), square.bfloat16(), square[:0]]
     plain, hashes = sketches.measure(parts), checksums.finish(checksums.begin(parts))
     assert prove_kernels(device, torch.float32) == ""
-    assert [*map(fused.takes, parts)] == [True] + [False] * 5
+    assert fused.hashes(dict(enumerate(parts))).keys() == {0}
     found, beside = checked(parts)
     assert beside == plain_hashes(parts[:1])
     assert checksums.finish(checksums.begin(parts)) == hashes
@@ -95,7 +95,7 @@ def test_a_states_digest_shows_any_change_and_not_where_or_how_it_was_hashed(dev
 def test_kernels_that_give_other_numbers_are_not_used(device, monkeypatch):
     monkeypatch.setattr(checksums, "_INCREMENT", 1)
     assert "other numbers" in prove_kernels(device, torch.float32)
-    assert not fused.takes(torch.ones(8, device=device))
+    assert not fused.hashes({0: torch.ones(8, device=device)})
 
 
 @pytest.mark.parametrize("value", [math.nan, math.inf, -math.inf])

@@ -96,13 +96,13 @@ def identity(tensor: torch.Tensor) -> tuple[object, ...]:
 
 def is_dense(value: object) -> bool:
     """A subclass that does its own dispatch, as DTensor does, has no bytes of its own."""
-    return (
-        isinstance(value, torch.Tensor)
-        and type(value).__torch_dispatch__ is torch.Tensor.__torch_dispatch__
+    if not isinstance(value, torch.Tensor):
+        return False
+    has_bytes = type(value) in _COMMON or (
+        type(value).__torch_dispatch__ is torch.Tensor.__torch_dispatch__
         and not torch.nn.parameter.is_lazy(value)
-        and value.layout == torch.strided
-        and not (value.is_quantized or value.is_meta)
     )
+    return has_bytes and value.layout == torch.strided and not (value.is_quantized or value.is_meta)
 
 
 def are_finite(tensors: Iterable[torch.Tensor]) -> bool:

@@ -5,12 +5,13 @@ of the bare words would miss any two that change places, and a division by four 
 """
 
 from collections.abc import Sequence
-from typing import TypeAlias
+from itertools import accumulate
 
 import torch
 import xxhash
 
 from firstfault.torch.checks import fused
+from firstfault.torch.checks.fused import Checksum
 from firstfault.torch.state import digests, snapshot, threads
 
 PIECE_BYTES = 32 << 20  # a device needs three times this while it hashes
@@ -20,27 +21,26 @@ LEAST_BYTES = 1 << 16  # a smaller tensor is sooner read by the host than by pla
 _INCREMENT = 0x9E3779B97F4A7C15 - (1 << 64)
 _ROUNDS = (30, 0xBF58476D1CE4E5B9 - (1 << 64)), (27, 0x94D049BB133111EB - (1 << 64)), (31, 1)
 
-Checksum: TypeAlias = bytes | torch.Tensor
-
 
 def begin(parts: Sequence[torch.Tensor]) -> list[Checksum]:
     """Waits for no device."""
-    on_host = [part for part in parts if part.is_cpu]
+    on_devices = {at: part for at, part in enumerate(parts) if not part.is_cpu}
+    on_host = [part for at, part in enumerate(parts) if at not in on_devices]
     hashed = iter(threads.over_memory(_on_host, on_host, sum(part.nbytes for part in on_host)))
-    on_devices = ((at, part) for at, part in enumerate(parts) if not part.is_cpu)
-    at_once = fused.hashes({at: part for at, part in on_devices if fused.takes(part)})
-    return [
-        at_once[at] if at in at_once else next(hashed) if part.is_cpu else on_device(part)
-        for at, part in enumerate(parts)
-    ]
+    found = _as_on_devices(on_devices)
+    return [found[at] if at in found else next(hashed) for at in range(len(parts))]
 
 
 def finish(begun: Sequence[Checksum]) -> list[bytes]:
     """Waits once for all of them."""
-    sums = [each for each in begun if not isinstance(each, bytes)]
-    values = iter(torch.stack([each.to(sums[0].device) for each in sums]).tolist() if sums else ())
+    columns = {id(each[0]): each[0] for each in begun if not isinstance(each, bytes)}
+    sums = [*columns.values()]
+    values = torch.cat([each.to(sums[0].device) for each in sums]).tolist() if sums else []
+    starts = dict(zip(columns, accumulate(map(torch.numel, sums), initial=0), strict=False))
     return [
-        each if isinstance(each, bytes) else next(values).to_bytes(WORD_BYTES, signed=True)
+        each
+        if isinstance(each, bytes)
+        else values[starts[id(each[0])] + each[1]].to_bytes(WORD_BYTES, signed=True)
         for each in begun
     ]
 
@@ -54,12 +54,7 @@ def where_they_lie(tensors: Sequence[torch.Tensor]) -> list[bytes]:
 
     A large tensor has the device's hash in host memory too, since twins may offload differently.
     """
-    at_once = fused.hashes({at: each for at, each in enumerate(tensors) if _is_taken(each)})
-    large = {
-        at: at_once[at] if at in at_once else on_device(each)
-        for at, each in enumerate(tensors)
-        if each.nbytes >= LEAST_BYTES
-    }
+    large = _as_on_devices({at: t for at, t in enumerate(tensors) if t.nbytes >= LEAST_BYTES})
     hashed = dict(zip(large, finish([*large.values()]), strict=True))
     small = iter(digests.of_tensors([each for at, each in enumerate(tensors) if at not in large]))
     return [
@@ -68,8 +63,9 @@ def where_they_lie(tensors: Sequence[torch.Tensor]) -> list[bytes]:
     ]
 
 
-def _is_taken(tensor: torch.Tensor) -> bool:
-    return tensor.nbytes >= LEAST_BYTES and fused.takes(tensor)
+def _as_on_devices(parts: fused.Parts) -> fused.Hashes:
+    at_once = fused.hashes(parts)
+    return at_once | {at: on_device(part) for at, part in parts.items() if at not in at_once}
 
 
 def _on_host(part: torch.Tensor) -> bytes:
@@ -78,10 +74,10 @@ def _on_host(part: torch.Tensor) -> bytes:
     return digests.of_tensors([part])[0]
 
 
-def on_device(part: torch.Tensor) -> torch.Tensor:
+def on_device(part: torch.Tensor) -> Checksum:
     flat = part.detach().resolve_conj().contiguous()
     whole = flat.as_strided([flat.numel()], [1]).view(torch.uint8)
-    total = torch.zeros((), dtype=torch.int64, device=part.device)
+    total = torch.zeros(1, dtype=torch.int64, device=part.device)
     for start in range(0, len(whole), PIECE_BYTES):
         words, first = _words(whole[start : start + PIECE_BYTES]), start // WORD_BYTES + 1
         mixed = torch.arange(first, first + len(words), device=part.device).mul_(_INCREMENT)
@@ -90,7 +86,7 @@ def on_device(part: torch.Tensor) -> torch.Tensor:
             mixed ^= (mixed >> shift).bitwise_and_((1 << 64 - shift) - 1)  # or the sign would fill
             mixed *= multiplier
         total += mixed.sum()
-    return total
+    return total, 0
 
 
 def _words(piece: torch.Tensor) -> torch.Tensor:

@@ -6,26 +6,40 @@ cannot launch them as fast as the GPU runs them (journal/fused-checks.md).
 """
 
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Container, Iterable, Mapping
 from importlib import import_module
-from typing import NamedTuple
+from itertools import repeat
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 import torch
 
 from firstfault.rank.numbers.measures import SUMS, Array
 from firstfault.torch.checks import native, signs
-from firstfault.torch.checks.native import COPY, HASH, MEASURE
+from firstfault.torch.checks.native import (
+    COLUMNS,
+    COPY,
+    HASH,
+    HASHED,
+    LENGTH,
+    MEASURE,
+    PLACE,
+    START,
+)
 
 GPU_TYPES, CPU_TYPES = (torch.float32, torch.bfloat16, torch.float16), (torch.float32,)
 FOUND = 2 + SUMS  # for each tensor: its norm, its peak and its sketch
 ROWS, TILE = 64, 8  # of `signs.WIDTH` elements: in a GPU's block, and in one of its loads
 
 Parts = Mapping[int, torch.Tensor]  # by their places
-Hashes = dict[int, bytes | torch.Tensor]
+Checksum: TypeAlias = bytes | tuple[torch.Tensor, int]  # or where a device will have put it
+Hashes = dict[int, Checksum]
+Kind = tuple[torch.device, torch.dtype]
 
 # By `self_test.prove_kernels`. None is built later, which would hold up a step for seconds.
-PROVED: set[tuple[torch.device, torch.dtype]] = set()
+PROVED: set[Kind] = set()
+
+_PLAIN = torch.Tensor, torch.nn.Parameter
 
 
 class Measured(NamedTuple):
@@ -39,75 +53,92 @@ class Measured(NamedTuple):
         return found if isinstance(found, np.ndarray) else np.asarray(found.cpu().numpy())
 
 
-def takes(part: torch.Tensor) -> bool:
-    """Whether there are kernels for it, and its elements are those at its address."""
-    return (
-        (part.device, part.dtype) in PROVED
-        and type(part) in (torch.Tensor, torch.nn.Parameter)
-        and part.layout == torch.strided
-        and part.is_contiguous()
-        and part.numel() > 0
-        and not part.is_neg()
-    )
+def hashes(parts: Parts, kinds: Container[Kind] = ()) -> Hashes:
+    """Like the others here, it waits for no device, and leaves out the parts that it cannot take.
+
+    `kinds` stand in for those that have been proved.
+    """
+    return hashes_in(_run(HASH, parts, kinds))
 
 
-def hashes(parts: Parts) -> Hashes:
-    """Like the others here, it waits for no device."""
-    return {at: each for some in _alike(parts) for at, each in _run(HASH, some).hashes.items()}
+def copy(parts: Parts, targets: Parts, share: float, kinds: Container[Kind] = ()) -> Hashes:
+    """Each target, which is contiguous, gets its part times `share`, if it is alike in all else."""
+    return hashes_in(_run(HASH | COPY, parts, kinds, targets, share))
 
 
-def copy(parts: Parts, targets: Parts, share: float) -> Hashes:
-    """Each target gets its part times `share`. Both are contiguous, and alike in all else."""
-    done = (_run(HASH | COPY, some, targets, share) for some in _alike(parts))
-    return {at: each for found in done for at, each in found.hashes.items()}
+def measure(
+    parts: Parts, places: int, with_hashes: bool, kinds: Container[Kind] = ()
+) -> list[Measured]:
+    return _run(MEASURE | HASH * with_hashes, parts, kinds, places=places)
 
 
-def measure(parts: Parts, places: int, with_hashes: bool) -> list[Measured]:
-    return [_run(MEASURE | HASH * with_hashes, some, places=places) for some in _alike(parts)]
-
-
-def _alike(parts: Parts) -> Iterator[Parts]:
-    groups: defaultdict[object, dict[int, torch.Tensor]] = defaultdict(dict)
-    for place, part in parts.items():
-        groups[part.device, part.dtype][place] = part
-    return iter(groups.values())
+def hashes_in(runs: list[Measured]) -> Hashes:
+    return {at: each for run in runs for at, each in run.hashes.items()}
 
 
 def _run(
-    work: int, parts: Parts, targets: Parts | None = None, share: float = 1.0, places: int = 1
+    work: int,
+    parts: Parts,
+    kinds: Container[Kind],
+    targets: Parts | None = None,
+    share: float = 1.0,
+    places: int = 1,
+) -> list[Measured]:
+    runs = []
+    for (_, dtype), rows in _rows(parts, targets, kinds or PROVED).items():
+        table, own = np.array(rows, np.int64).reshape(-1, COLUMNS), rows[PLACE::COLUMNS]
+        if (first := parts[own[0]]).is_cpu:
+            runs.append(_measured(own, *native.run(work, table, share, places)))
+        else:
+            runs.append(_measured(own, *_launch(work, table, share, places, first.device, dtype)))
+    return runs
+
+
+def _measured(
+    places: list[int], found: torch.Tensor | Array, hashed: Iterable[Checksum]
 ) -> Measured:
-    run = native.run if next(iter(parts.values())).is_cpu else _launch
-    found, hashed = run(work, parts, targets, share, places)
-    return Measured(
-        list(parts), found, dict(zip(parts, hashed, strict=True)) if work & HASH else {}
-    )
+    return Measured(places, found, dict(zip(places, hashed, strict=False)))
+
+
+def _rows(parts: Parts, targets: Parts | None, kinds: Container[Kind]) -> dict[Kind, list[int]]:
+    """Of each kind's table. It asks all that it must of a tensor while that is in the cache."""
+    rows: defaultdict[Kind, list[int]] = defaultdict(list)
+    for place, part in parts.items() if kinds else ():
+        if type(part) not in _PLAIN or (kind := (part.device, part.dtype)) not in kinds:
+            continue
+        if part.layout != torch.strided or not part.is_contiguous() or part.is_neg():
+            continue  # its elements are not those at its address
+        target = targets[place] if targets else None
+        is_alike = target is None or (
+            (target.device, target.dtype) == kind and target.shape == part.shape
+        )
+        if is_alike and (length := part.numel()):
+            address = 0 if target is None else target.data_ptr()
+            rows[kind] += part.data_ptr(), address, length, place, 0, 0
+    return rows
 
 
 def _launch(
-    work: int, parts: Parts, targets: Parts | None, share: float, places: int
-) -> tuple[torch.Tensor, list[torch.Tensor]]:
-    kernels = import_module("firstfault.torch.checks.kernels")
-    rows: list[int] = []
-    blocks = 0
-    for place, part in parts.items():
-        target, length = targets[place].data_ptr() if targets else 0, part.numel()
-        rows += part.data_ptr(), target, length, place, blocks, 0
-        blocks += -(-length // (ROWS * signs.WIDTH))
-    rows += 0, 0, 0, 0, blocks, 0
-    device = part.device
+    work: int, rows: Array, share: float, places: int, device: torch.device, dtype: torch.dtype
+) -> tuple[torch.Tensor, Iterable[Checksum]]:
+    """A row's `START` is its first block, and one more row says where the last one's end."""
+    kernels, count = import_module("firstfault.torch.checks.kernels"), len(rows)
+    rows = np.concatenate([rows, np.zeros((1, COLUMNS), np.int64)])
+    rows[1:, START] = np.cumsum(-(-rows[:-1, LENGTH] // (ROWS * signs.WIDTH)))
+    blocks = int(rows[-1, START])
     # From memory that is not pinned, so that the driver takes the bytes now and allocates nothing.
-    table = torch.from_numpy(np.array(rows, np.int64)).to(device, non_blocking=True)
+    table = torch.from_numpy(rows).to(device, non_blocking=True)
     row_signs = column_signs = found = totals = signs.of_rows(device)
     if work & MEASURE:
         column_signs = signs.of_columns(places, device)
-        found, totals = (row_signs.new_empty(count, FOUND) for count in (blocks, len(parts)))
+        found, totals = (row_signs.new_empty(each, FOUND) for each in (blocks, count))
     with torch.cuda.device(device):
         kernels.over_blocks[blocks,](
-            table, len(parts), share, row_signs, column_signs, found,
-            kernels.type_of(str(part.dtype).removeprefix("torch.")),
+            table, count, share, row_signs, column_signs, found,
+            kernels.type_of(str(dtype).removeprefix("torch.")),
             bool(work & HASH), bool(work & COPY), bool(work & MEASURE), ROWS, TILE,
-            num_warps=part.element_size(),  # so that a thread has 16 bytes of every row
+            num_warps=dtype.itemsize,  # so that a thread has 16 bytes of every row
         )  # fmt: skip
         if work & MEASURE:
-            kernels.over_tensors[len(parts),](table, found, totals)
-    return totals, list(table[5:-6:6].unbind()) if work & HASH else []
+            kernels.over_tensors[count,](table, found, totals)
+    return totals, zip(repeat(table[:, HASHED]), range(count)) if work & HASH else ()

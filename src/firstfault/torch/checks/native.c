@@ -1,4 +1,4 @@
-/* The CPU's kernel behind fused.py, for float32. native.py builds it, and defines WIDTH. */
+/* The CPU's kernel behind fused.py, for float32. native.py builds it, and defines its sizes. */
 
 #include <stdint.h>
 #include <string.h>
@@ -9,7 +9,7 @@ enum { HASH = 1, COPY = 2, MEASURE = 4 };
 /* A tile has ROWS rows, and is worked on in strips. LINE, STRIP and TILE count elements. */
 enum { ROWS = 4, LINE = 16, STRIP = ROWS * LINE, TILE = ROWS * WIDTH };
 enum { SIGNS = 4, EACH = 16 }; /* a sketch has EACH sums for each of a row's signs */
-typedef struct { uint64_t source, target, start, end, place, first_sign, hash; } piece;
+typedef struct { uint64_t source, target, length, place, start, hash; } piece;
 typedef uint64_t __attribute__((may_alias, aligned(4))) word;
 typedef uint32_t __attribute__((may_alias)) bits;
 
@@ -107,14 +107,19 @@ static void fold(const float *found, const float *column_signs, double *folded) 
                 folded[2 + which * EACH + each] += found[at + each] * column_signs[at + each];
 }
 
-/* Sets each piece's hash. If they are measured, `folded` has a row of zeros for each. */
-void over_pieces(int work, piece *pieces, int64_t count, float share, const float *row_signs,
-                 int64_t apart, const float *column_signs, double *folded) {
+/* Sets the hashes of the pieces from `first` to `last`, which is left out. If they are measured,
+   `folded` has a row of zeros for each piece. */
+void over_pieces(int work, int64_t first, int64_t last, piece *pieces, float share,
+                 const float *row_signs, const float *column_signs, double *folded) {
     _Alignas(64) float found[(SIGNS + 2) * WIDTH];
-    for (piece *own = pieces; own < pieces + count; own++, folded += 2 + SIGNS * EACH) {
+    for (int64_t at = first; at < last; at++) {
+        piece *own = pieces + at;
+        int64_t end = own->length - own->start < PIECE ? own->length : own->start + PIECE;
+        const float *signs = row_signs + (own->place * STRIDE + own->start / WIDTH) % PERIOD;
         if (work & MEASURE) memset(found, 0, sizeof found);
         own->hash = over_piece(work, (const float *)own->source, (float *)own->target, own->start,
-                               own->end, share, row_signs + own->first_sign, apart, found);
-        if (work & MEASURE) fold(found, column_signs + own->place * SIGNS * WIDTH, folded);
+                               end, share, signs, 2 * PERIOD, found);
+        if (work & MEASURE)
+            fold(found, column_signs + own->place * SIGNS * WIDTH, folded + at * (2 + SIGNS * EACH));
     }
 }

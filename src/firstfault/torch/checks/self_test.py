@@ -18,6 +18,7 @@ TERMS = 128
 GPU_SIDE, CPU_SIDE = 2048, 64  # the first has a tile for each processor of a large GPU
 GPU_TYPES, CPU_TYPES = [torch.bfloat16, torch.float16, torch.float32], [torch.float32]
 LEAST_CPU_BYTES = 4 << 20  # with fewer, a kernel saves a step less than 2 ms
+BYTES_LIKE_A_TENSOR = 64 << 10  # plain operators take at least as long over the smallest
 
 
 class SelfTest:
@@ -47,7 +48,8 @@ class SelfTest:
 
 def worth_kernels(parameters: Sequence[torch.Tensor]) -> set[tuple[torch.device, torch.dtype]]:
     """The devices and types of these weights, their gradients, and an optimizer's state."""
-    is_large = sum(each.nbytes for each in parameters if each.is_cpu) >= LEAST_CPU_BYTES
+    sizes = (max(each.nbytes, BYTES_LIKE_A_TENSOR) for each in parameters if each.is_cpu)
+    is_large = sum(sizes) >= LEAST_CPU_BYTES
     some = (each for each in parameters if each.is_cuda or (each.is_cpu and is_large))
     kinds = {(p.device, dtype) for p in some for dtype in (p.dtype, summed_as(p), torch.float32)}
     return kinds and kinds | {(torch.device("cpu"), torch.float32)}
@@ -66,8 +68,9 @@ def prove_kernels(device: torch.device, dtype: torch.dtype) -> str:
     parts = {0: drawn[:-1], 1: drawn[1:]}  # the second is not aligned
     halves = {place: torch.empty_like(part) for place, part in parts.items()}
     try:
-        hashed = [fused.hashes(parts), fused.copy(parts, halves, 0.5)]
-        (alone,), (both,) = (fused.measure(parts, len(parts), each) for each in (False, True))
+        kinds = {(drawn.device, dtype)}
+        hashed = [fused.hashes(parts, kinds), fused.copy(parts, halves, 0.5, kinds)]
+        (alone,), (both,) = (fused.measure(parts, 2, each, kinds) for each in (False, True))
     except Exception as error:  # there may be no C compiler, or no Triton for this GPU
         return f"they cannot be built: {error!r}"
     hashes = checksums.finish([*map(checksums.on_device, parts.values())])

@@ -14,7 +14,7 @@ import torch
 from firstfault.rank.numbers.measures import SUMS, Measure
 from firstfault.torch import skeleton
 from firstfault.torch.checks import fused, signs
-from firstfault.torch.checks.checksums import Checksum
+from firstfault.torch.checks.fused import Checksum
 from firstfault.torch.checks.signs import PERIOD, ROW_SIGNS, STRIDE, WIDTH
 from firstfault.torch.state import threads
 
@@ -38,10 +38,12 @@ def measure_and_hash(
 def _measure(
     gradients: Sequence[torch.Tensor | None], with_hashes: bool
 ) -> tuple[Measure, Mapping[int, Checksum]]:
-    parts = {place: _dense(each) for place, each in enumerate(gradients) if each is not None}
+    parts = {place: each for place, each in enumerate(gradients) if each is not None}
     rows = np.zeros((len(gradients), 2 + SUMS), np.float32)
-    taken = {place: parts.pop(place) for place, part in list(parts.items()) if fused.takes(part)}
-    at_once = fused.measure(taken, len(gradients), with_hashes)
+    at_once = fused.measure(parts, len(gradients), with_hashes)  # most, just as they are
+    parts = {place: _dense(each) for place, each in _left(parts, at_once).items()}
+    at_once += fused.measure(parts, len(gradients), with_hashes)
+    parts = _left(parts, at_once)
     for device in {part.device for part in parts.values()}:
         own = [(place, part) for place, part in parts.items() if part.device == device]
         size_bytes = sum(part.nbytes for _, part in own if part.is_cpu)
@@ -57,8 +59,12 @@ def _measure(
         rows[each.places] = each.rows()
     norms, peaks = rows[:, 0], rows[:, 1]
     norms = np.where(np.isinf(norms) | (norms < peaks), peaks, norms)
-    hashes = {place: hashed for each in at_once for place, hashed in each.hashes.items()}
-    return Measure(norms, peaks, rows[:, 2:]), hashes
+    return Measure(norms, peaks, rows[:, 2:]), fused.hashes_in(at_once)
+
+
+def _left(parts: fused.Parts, done: Sequence[fused.Measured]) -> dict[int, torch.Tensor]:
+    taken = set[int]().union(*(each.places for each in done))
+    return {place: each for place, each in parts.items() if place not in taken}
 
 
 def is_rough(gradients: Sequence[torch.Tensor | None]) -> bool:

@@ -23,7 +23,7 @@ class _Mark(NamedTuple):
 
     identity: int
     version: int
-    content: checksums.Checksum
+    content: bytes | torch.Tensor
 
 
 class Edits:
@@ -119,9 +119,9 @@ def _storage(gradient: torch.Tensor) -> int | None:
     return None if gradient.is_sparse else skeleton.local(gradient).untyped_storage().data_ptr()
 
 
-def _hash(part: torch.Tensor) -> checksums.Checksum:
+def _hash(part: torch.Tensor) -> bytes | torch.Tensor:
     (found,) = checksums.begin([part.contiguous()])
-    return found if isinstance(found, bytes) else found[None]
+    return found if isinstance(found, bytes) else found[0].narrow(0, found[1], 1)
 
 
 def _sample(part: torch.Tensor) -> torch.Tensor:
