@@ -62,6 +62,7 @@ class Trial:
             "GLOO_SOCKET_IFNAME": self.options.interfaces,
             "LAYERS": self.options.layers,
             "GPT": self.options.gpt,
+            "TENSORS": self.options.tensors,
             "PIN": "1" * self.options.pin,
         } | environment
         process = subprocess.Popen(
@@ -177,6 +178,7 @@ def main():
     parser.add_argument("--replicas", type=int, default=4)
     parser.add_argument("--layers", type=int, default=0, help="of 50 MB each; 0 for a 1 MB model")
     parser.add_argument("--gpt", choices=["3m", "82m"], default="", help="in place of those")
+    parser.add_argument("--tensors", type=int, default=0, help="or so many tiny ones")
     parser.add_argument("--pin", action="store_true", help="gives each rank one core")
     parser.add_argument("--interfaces", default="lo", help="lo,lo gives a Gloo group two threads")
     parser.add_argument("--runs", type=int, default=5)

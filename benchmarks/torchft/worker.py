@@ -15,6 +15,12 @@ import torch.distributed as dist
 from gpt import GPT
 from torch import nn
 
+
+class SideBySide(nn.ModuleList):
+    def forward(self, x):
+        return torch.stack([layer(x) for layer in self]).mean(0)
+
+
 system, folder, compute_s = sys.argv[1], Path(sys.argv[2]), float(sys.argv[3])
 replica = int(os.environ["RANK"])
 commits = (folder / "commits").open("a", buffering=1)
@@ -25,8 +31,11 @@ if os.environ["PIN"]:
     for thread in os.listdir("/proc/self/task"):
         os.sched_setaffinity(int(thread), [cores[replica % len(cores)]])
 layers, gpt = int(os.environ["LAYERS"]), os.environ["GPT"]
+small_layers = int(os.environ["TENSORS"]) // 2
 if gpt:
     model = GPT(gpt)
+elif small_layers:
+    model = SideBySide(nn.Linear(8, 8) for _ in range(small_layers))
 elif layers:  # each has 50 MB of state under AdamW
     model = nn.Sequential(*(nn.Linear(2048, 2048, bias=False) for _ in range(layers)))
 else:
@@ -39,7 +48,7 @@ def compute(forward):
     time.sleep(compute_s)
     if gpt:
         return forward(model.random_tokens()).backward()
-    x = torch.randn(1, 2048) if layers else torch.randn(32, 256)
+    x = torch.randn(1, 2048) if layers else torch.randn(32, 8 if small_layers else 256)
     nn.functional.mse_loss(forward(x), x).backward()
 
 

@@ -4,6 +4,7 @@ import pytest
 
 torch = pytest.importorskip("torch")
 
+from firstfault.torch import skeleton  # noqa: E402
 from firstfault.torch.checks import checksums  # noqa: E402
 from firstfault.torch.state import digests, snapshot  # noqa: E402
 from tests.pytorch.device import as_if_on_a_device  # noqa: E402
@@ -67,3 +68,12 @@ def test_state_crosses_to_the_host_and_back_in_pieces(device, monkeypatch):
     again = snapshot.unpack(snapshot.pack(tree))
     torch.testing.assert_close(again, tree, rtol=0, atol=0)
     assert digests.of_tree(again) == digests.of_tree(tree)
+
+
+@pytest.mark.parametrize("dtype", DTYPES, ids=str)
+@pytest.mark.parametrize("length", [0, 5, 100_001])
+def test_content_is_whatever_any_finds(dtype, length):
+    for value in 0.0, -0.0, 1.0, -1.0, 1e-7, 1e-40, float("nan"), float("inf"):
+        for at in 0, length // 2, length - 1:
+            (tensor := torch.zeros(length, dtype=dtype))[at : at + 1] = value
+            assert skeleton.has_content(tensor) is bool(tensor.any())

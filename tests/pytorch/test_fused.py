@@ -8,7 +8,7 @@ import pytest
 torch = pytest.importorskip("torch")
 
 from firstfault.torch.checks import checksums, fused, native, signs, sketches  # noqa: E402
-from firstfault.torch.checks.self_test import prove_kernels  # noqa: E402
+from firstfault.torch.checks.self_test import prove_kernels, worth_kernels  # noqa: E402
 from firstfault.torch.state import digests  # noqa: E402
 
 BLOCK = fused.ROWS * signs.WIDTH
@@ -90,6 +90,19 @@ def test_a_states_digest_shows_any_change_and_not_where_or_how_it_was_hashed(dev
     (changed := large.clone())[-1, -1] += 1
     others = changed, large.view(100, 400), large.view(torch.int32), large.T
     assert len({plain, digest(large, -small), *(digest(each, small) for each in others)}) == 6
+
+
+def test_many_small_tensors_are_worth_the_cpus_kernel_and_a_few_are_not():
+    assert worth_kernels([torch.ones(8)] * 100) == {(torch.device("cpu"), torch.float32)}
+    assert not worth_kernels([torch.ones(8)] * 10)
+
+
+def test_a_target_of_another_kind_is_left_alone(device):
+    assert prove_kernels(device, torch.float32) == ""
+    part = torch.ones(4, 2, device=device)
+    targets = dict(enumerate(map(torch.zeros_like, [part.double(), part[:2], part.view(8), part])))
+    assert fused.copy(dict.fromkeys(targets, part), targets, 1.0).keys() == {3}
+    assert [bool(each.any()) for each in targets.values()] == [False, False, False, True]
 
 
 def test_kernels_that_give_other_numbers_are_not_used(device, monkeypatch):

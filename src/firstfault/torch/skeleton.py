@@ -40,6 +40,8 @@ _PLAIN = {
 }
 
 _COMMON = frozenset([torch.Tensor, torch.nn.Parameter, type(None)])
+_REAL = torch.float32, torch.bfloat16, torch.float16
+_FEW_ELEMENTS = 1 << 14
 
 MeshKey = tuple[object, ...]
 
@@ -67,7 +69,9 @@ def rebuild(skeleton: bytes, tensors: Sequence[torch.Tensor], like: object = Non
 
 def leaves(tree: object, path: str = "") -> Iterator[tuple[str, Any]]:
     """Each value that is no container, with a name that does not depend on the keys' order."""
-    if isinstance(tree, Mapping) and tree:
+    if type(tree) in _COMMON:
+        yield path, tree
+    elif isinstance(tree, Mapping) and tree:
         for key, value in tree.items():
             yield from leaves(value, f"{path}[{key!r}]" if path else str(key))
     elif isinstance(tree, list | tuple | deque) and tree:
@@ -103,6 +107,14 @@ def is_dense(value: object) -> bool:
         and not torch.nn.parameter.is_lazy(value)
     )
     return has_bytes and value.layout == torch.strided and not (value.is_quantized or value.is_meta)
+
+
+def has_content(tensor: torch.Tensor) -> bool:
+    """As `any`, which takes a CPU three to five times as long."""
+    is_plain = type(tensor) in _COMMON and tensor.dtype in _REAL and tensor.layout == torch.strided
+    if is_plain and tensor.is_cpu and tensor.numel() > _FEW_ELEMENTS and tensor.is_contiguous():
+        return any(tensor.detach().aminmax())
+    return bool(tensor.any())
 
 
 def are_finite(tensors: Iterable[torch.Tensor]) -> bool:

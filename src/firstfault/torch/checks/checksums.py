@@ -69,8 +69,8 @@ def _as_on_devices(parts: fused.Parts) -> fused.Hashes:
 
 
 def _on_host(part: torch.Tensor) -> bytes:
-    if part.is_contiguous() and part.nbytes and not part.is_conj():  # most, and much cheaper
-        return xxhash.xxh3_64_digest(snapshot.readable(part))
+    if snapshot.is_bare(part):
+        return xxhash.xxh3_64_digest(snapshot.memory_of(part))
     return digests.of_tensors([part])[0]
 
 

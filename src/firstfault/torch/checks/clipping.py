@@ -16,6 +16,7 @@ Clipping that does not bite changes nothing, so training is right until it is no
 import math
 from collections import Counter
 from collections.abc import Sequence
+from itertools import compress
 
 import torch
 from msgspec import Struct
@@ -31,6 +32,7 @@ CLEARLY = 2  # times the error of a factor
 FEWEST_TO_SHOW_SHRINKING = 8  # a linear change that mixes so many elements enlarges some
 SHRUNK_APART = 0.05
 FIT_ERROR = ELEMENTS * torch.finfo(torch.double).eps  # of the sums that find a factor
+_BITS = [1 << place for place in range(ELEMENTS)]
 
 
 class Change(Struct, frozen=True, array_like=True):
@@ -79,19 +81,18 @@ class Probes:
         for parameter, pair in zip(now, zip(values, values[len(now) :], strict=False), strict=True):
             (before, after), epsilon = pair, torch.finfo(self._noted[parameter].dtype).eps
             self._is_touched |= parameter.grad._version != self._versions[parameter]
-            if torch.equal(before, after):
-                factor = (1.0, ROUNDINGS * epsilon / _spread(before)) if before.any() else None
+            if (listed := before.tolist()) == after.tolist():
+                factor = (1.0, ROUNDINGS * epsilon / _spread(listed)) if any(listed) else None
             elif before.isfinite().all() and after.isfinite().all():
                 changed.append(pair)
                 if (factor := _factor(*pair, epsilon)) is None:
                     factors = None
             else:
                 continue
-            shows = self._trusts_small_tensors or len(before) >= FEWEST_TO_SHOW_SCALING
+            shows = self._trusts_small_tensors or len(listed) >= FEWEST_TO_SHOW_SCALING
             if factors is not None and factor is not None and shows:
                 factors[self._indices[parameter]] = factor
-                places = (place for place, value in enumerate(before.tolist()) if value)
-                nonzero[self._indices[parameter]] = sum(1 << place for place in places)
+                nonzero[self._indices[parameter]] = sum(compress(_BITS, listed))
         peaks = {key: pair for each in self._peaks for key, pair in self._changed(each).items()}
         pairs = (
             [tuple(torch.tensor([*peaks.values()], dtype=torch.double, device="cpu").T)]
@@ -188,13 +189,13 @@ def _factor(
     rest, size = (after - factor * before).norm().item(), after.norm().item()
     if not rest <= ROUNDINGS * epsilon * size:
         return None
-    error = ROUNDINGS * max(epsilon, rest / size if size else 0.0) / _spread(before)
+    error = ROUNDINGS * max(epsilon, rest / size if size else 0.0) / _spread(before.tolist())
     return factor, error + FIT_ERROR
 
 
-def _spread(values: torch.Tensor) -> float:
+def _spread(values: Sequence[float]) -> float:
     """By how much a fit shrinks the error of rounding, which differs from value to value."""
-    sizes = Counter(map(abs, values.tolist()))
+    sizes = Counter(map(abs, values))
     peak = max(sizes) or math.nan
     weights = [count * (size / peak) ** 2 for size, count in sizes.items()]
     return sum(weights) / math.hypot(*weights)

@@ -1,6 +1,7 @@
 """Equal states have equal digests, in any process and whatever their keys' order."""
 
 from collections.abc import Callable, Mapping, Sequence
+from functools import lru_cache
 from operator import index
 from typing import Any
 
@@ -19,22 +20,30 @@ def of_tree(tree: object, hasher: Hasher | None = None) -> bytes:
 
 
 def by_path(tree: object, hasher: Hasher | None = None) -> dict[str, bytes]:
-    tensors = snapshot.dense(tree)
+    leaves = dict(skeleton.leaves(tree))
+    tensors = snapshot.dense_among(leaves.items())
     known = dict(zip(tensors, (hasher or of_tensors)(list(tensors.values())), strict=True))
-    return {path: known.get(path) or _of_leaf(leaf) for path, leaf in skeleton.leaves(tree)}
+    return {path: known.get(path) or _of_leaf(leaf) for path, leaf in leaves.items()}
 
 
 def of_tensors(tensors: Sequence[torch.Tensor]) -> list[bytes]:
-    cut = [(tensor, list(snapshot.pieces([tensor]))) for tensor in tensors]
+    cut = [
+        (each, [each] if snapshot.is_bare(each) else [*snapshot.pieces([each])]) for each in tensors
+    ]
     return threads.over_memory(_of_pieces, cut, sum(tensor.nbytes for tensor in tensors))
 
 
 def _of_pieces(cut: tuple[torch.Tensor, list[torch.Tensor]]) -> bytes:
     tensor, pieces = cut
-    hasher = xxhash.xxh3_128(repr((tensor.dtype, tuple(tensor.shape))).encode())
+    hasher = xxhash.xxh3_128(_heading(tensor.dtype, tensor.shape))
     for piece in pieces:
         hasher.update(snapshot.readable(piece))
     return hasher.digest()
+
+
+@lru_cache(maxsize=1024)
+def _heading(dtype: torch.dtype, shape: torch.Size) -> bytes:
+    return repr((dtype, tuple(shape))).encode()
 
 
 def _of_leaf(leaf: Any) -> bytes:

@@ -113,7 +113,7 @@ class Gradients:
         """Between steps."""
         if self._averaged:
             self.is_mid_sum, self._averaged = len(self.unapplied) == self._averaged, 0
-        return {key: each.grad for key, each in self._carriers.items() if each.grad.any()}
+        return {key: each.grad for key, each in self._carriers.items() if _is_written(each.grad)}
 
     def mark(self) -> None:
         self._held = self._held_by_the_script()
@@ -152,7 +152,7 @@ class Gradients:
         for index, each in enumerate(self._parameters() if self.unapplied or keeps else ()):
             if each.grad is None or not (keeps or each in self.unapplied):
                 continue
-            if each in self.unapplied or each.grad.is_sparse or skeleton.local(each.grad).any():
+            if each in self.unapplied or each.grad.is_sparse or _is_written(each.grad):
                 carried[index] = each.grad
             else:
                 zeroed.append(index)
@@ -289,7 +289,7 @@ def _norm(tensor: torch.Tensor) -> float:
 
 
 def _is_written(zeros: torch.Tensor) -> bool:
-    return bool(skeleton.local(zeros).any())
+    return skeleton.has_content(skeleton.local(zeros))
 
 
 def _is_still(gradient: torch.Tensor, marked: torch.Tensor | None) -> bool:

@@ -8,7 +8,7 @@ then each tensor's bytes in the order in which they lie in memory.
 import ctypes
 import io
 import struct
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Any, BinaryIO, NamedTuple, TypeVar
 
@@ -135,12 +135,19 @@ def unpack(data: bytes) -> Any:
 
 def dense(tree: object) -> dict[str, torch.Tensor]:
     """This rank's dense tensors in a tree, by path."""
+    return dense_among(skeleton.leaves(tree))
+
+
+def dense_among(leaves: Iterable[tuple[str, object]]) -> dict[str, torch.Tensor]:
     found = (
-        (path, skeleton.local(leaf))
-        for path, leaf in skeleton.leaves(tree)
-        if isinstance(leaf, torch.Tensor)
+        (path, skeleton.local(leaf)) for path, leaf in leaves if isinstance(leaf, torch.Tensor)
     )
     return {path: tensor for path, tensor in found if skeleton.is_dense(tensor)}
+
+
+def is_bare(tensor: torch.Tensor) -> bool:
+    """Its bytes are in host memory, in their order. Most are, and need no operator to be read."""
+    return bool(tensor.is_cpu and tensor.is_contiguous() and tensor.nbytes and not tensor.is_conj())
 
 
 def elements(tree: object) -> int:
