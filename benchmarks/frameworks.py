@@ -1,10 +1,11 @@
 """Times a healthy step of Hugging Face's Trainer, Lightning or a plain loop, beside its own DDP.
 
-    python benchmarks/frameworks.py transformers|lightning|plain [--size large] [--threads 6]
+    python benchmarks/frameworks.py transformers|lightning|plain|global [--size large] [--threads 6]
 
 Each rank trains a GPT-2 with AdamW and clipping, on two batches a step. The small one has 3.7
 million parameters, and the large one has distilgpt2's 82 million. The two kinds of run take turns,
 and must end with the same weights. So there is no dropout, whose draws would differ.
+"global" is the plain loop with `global_batches`.
 """
 
 import argparse
@@ -120,10 +121,15 @@ def with_plain_loop(options, model, rows, record):
     if options.elastic:
         job = firstfault.torch.join("out")
         job.track(model, optimizer)
-        for step in job.steps(options.steps, manual=True):
+        total = BATCHES * options.ranks if options.loop == "global" else None
+        for step in job.steps(options.steps, manual=True, global_batches=total):
             with step:
-                passes(model, step.batch)
-                step.reduce()
+                if total:
+                    for batch in step.work:
+                        model(**batches[batch]).loss.backward()
+                else:
+                    passes(model, step.batch)
+                    step.reduce()
                 update()
             if step.committed:
                 record.stepped()
@@ -139,6 +145,7 @@ def with_plain_loop(options, model, rows, record):
 
 
 LOOPS = {"transformers": with_transformers, "lightning": with_lightning, "plain": with_plain_loop}
+LOOPS["global"] = with_plain_loop
 
 
 def train(options):
