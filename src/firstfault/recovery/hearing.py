@@ -15,6 +15,17 @@ from firstfault.recovery.state import JobState
 CATCHING_UP = 2  # times the roster's patience, for a host that is heard again to have told all
 
 
+def heard_only_elsewhere(state: JobState, roster: Roster, now_s: float) -> set[str]:
+    """The holders that this coordinator leaves to a peer that hears more."""
+
+    def is_awaited(host: str) -> bool:
+        return host in state.places and state.runs_ranks(host) and not state.has_finished(host)
+
+    if not roster.is_outheard(is_awaited, now_s):
+        return set()
+    return set(filter(is_awaited, roster.missed_only_here(state, now_s)))
+
+
 class Hearing:
     def __init__(self, state: JobState, roster: Roster) -> None:
         self._state, self._roster = state, roster
@@ -27,18 +38,12 @@ class Hearing:
             for host, at_s in self._missed_at_s.items()
             if roster.is_heard(host, now_s) and now_s - at_s < CATCHING_UP * roster.patience_s
         }
-        if roster.is_outheard(self._is_awaited, now_s):
-            missed = filter(self._is_awaited, roster.missed_only_here(state, now_s))
-            self._missed_at_s |= dict.fromkeys(missed, now_s)
+        self._missed_at_s |= dict.fromkeys(heard_only_elsewhere(state, roster, now_s), now_s)
 
     def objection(self, record: Record) -> str:
         if not self._missed_at_s or self._rests_on_what_was_told(record):
             return ""
         return f"other coordinators hear {min(self._missed_at_s)}, and this one does not"
-
-    def _is_awaited(self, host: str) -> bool:
-        state = self._state
-        return host in state.places and state.runs_ranks(host) and not state.has_finished(host)
 
     def _rests_on_what_was_told(self, record: Record) -> bool:
         state, plan = self._state, records.plan_of(record)

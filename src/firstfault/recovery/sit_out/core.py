@@ -21,6 +21,9 @@ operation may be waiting for one that moves. So a wait inside a replica counts o
 leads to have stopped, and a wait across replicas only when no other replica could be its cause.
 No twin shows what loading the state needs, so a joiner gets twice as long after each try in vain.
 
+No cause counts that may be older than the replica's admission (`admissions`), nor the silence of a
+host that this coordinator alone misses, if a peer hears more.
+
 Replicas sit out all together or not at all, and only if `min_replicas` others hold the state.
 Hearing a heartbeat takes constant time. Only the replicas that have a late rank are looked at.
 """
@@ -34,7 +37,9 @@ from firstfault.effects import Send
 from firstfault.job import channels
 from firstfault.observe.reach import Reach
 from firstfault.observe.roster import Roster
+from firstfault.recovery.hearing import heard_only_elsewhere
 from firstfault.recovery.replicas import State
+from firstfault.recovery.sit_out.admissions import Admissions
 from firstfault.recovery.sit_out.company import Company
 from firstfault.recovery.sit_out.heard import Heard, Part, Trouble, Troubles
 from firstfault.recovery.sit_out.limits import Limits, widened_s
@@ -72,6 +77,7 @@ class SitOuts:
         self.company, self._shadows = Company(state, roster), Shadows(state, roster, self._heard)
         self._limits = Limits(roster.timing)  # of a look, as are the twins
         self._twins, self._regroups = Twins(state, self._heard, 0), Regroups(state)
+        self._admissions = Admissions(state, roster, self._reach)
         self._has_news = False
         self._looked_at_s = self._most_suspended_at_s = -inf
         self._behind: tuple[int, int, float] | None = None  # a replica, its step, and since when
@@ -112,6 +118,7 @@ class SitOuts:
         self._reach.expect(self._state.places, now_s)
         self._heard.on_record(now_s)
         self._regroups.on_record(now_s)
+        self._admissions.on_record(now_s)
         self._shadows.on_record()
         self._causes, self._has_news = {}, True
         state, view = self._state, self._state.view
@@ -126,7 +133,7 @@ class SitOuts:
         self._limits = Limits(self._roster.timing)
         self._twins = Twins(self._state, self._heard, self._regroups.binding(now_s))
         asks = self._reach.look(now_s) + self.company.look(now_s)
-        self._causes = self._find(self._heard.troubles(now_s))
+        self._causes = self._current(self._find(self._heard.troubles(now_s)), now_s)
         return asks
 
     def next_record(self) -> records.SitOut | None:
@@ -162,6 +169,17 @@ class SitOuts:
         job = self._state.job
         acts = job.policy.sit_out and not job.policy.observe_only
         return acts and job.elastic and self._state.running
+
+    def _current(self, causes: dict[int, Cause], now_s: float) -> dict[int, Cause]:
+        """Less those on which a peer has later word. No news brings a process back."""
+        silent = {host for host, _ in causes.values() if not self._reach.is_heard(host)}
+        silent &= heard_only_elsewhere(self._state, self._roster, now_s) if silent else set()
+        return {
+            replica: cause
+            for replica, cause in causes.items()
+            if cause.why == ENDED
+            or not (cause.host in silent or self._admissions.outdate(replica, cause.host, now_s))
+        }
 
     def _find(self, troubles: Troubles) -> dict[int, Cause]:
         state, reach = self._state, self._reach
