@@ -53,7 +53,7 @@ class BusySite(Site):
         return result
 
     def deliver(self, effects: list[Any]) -> None:
-        for effect in effects:
+        for effect in (each for each in effects if each.to):
             count = len(effect.to) if isinstance(effect, Broadcast) else 1
             self.sent[type(effect.message).__name__] += count
             self.sent_bytes += count * len(msgspec.msgpack.encode(effect.message))
@@ -104,12 +104,16 @@ class BusySite(Site):
         return {host: at_s for at_s, each in found for host in hosts_of(each)}
 
 
-def drawn(site: BusySite, count: int, dark: int, seed: int) -> list[Trouble]:
+def drawn(site: BusySite, count: int, dark: int, ports: bool, seed: int) -> list[Trouble]:
     draw, hosts = random.Random(seed), site.job.hosts
     from_s = site.now_s + draw.uniform(0.0, STEP_S)
     if dark:
         first = draw.randrange(len(hosts) // dark) * dark
-        return [Trouble("dead", frozenset(hosts[first : first + dark]), from_s)]
+        return [
+            Trouble(
+                "unplugged" if ports else "dead", frozenset(hosts[first : first + dark]), from_s
+            )
+        ]
     places = (r * STAGES + draw.randrange(STAGES) for r in draw.sample(range(site.job.dp), count))
     kinds = list(KINDS)
     troubles = (
@@ -119,13 +123,21 @@ def drawn(site: BusySite, count: int, dark: int, seed: int) -> list[Trouble]:
     return sorted(troubles, key=lambda each: each.from_s)
 
 
-def measure(hosts: int, faults: int, dark: int, seed: int, slowdown: float, for_s: float) -> float:
+def measure(
+    hosts: int,
+    faults: int,
+    dark: int,
+    seed: int,
+    slowdown: float,
+    for_s: float,
+    ports: bool = False,
+) -> float:
     """Returns the longest that a fault waited for its name."""
     site = BusySite(hosts, max(dark, faults * STAGES), dark // STAGES or RACKS_PER_POD, slowdown)
     state, crowd = site.state, site.crowd
     site.run(120.0, until=lambda: state.begun and not state.replicas.unproven)
     site.run(STEP_S / 2)
-    troubles = drawn(site, faults, dark, seed)
+    troubles = drawn(site, faults, dark, ports, seed)
     crowd.troubles += troubles
     faulty = {host: each for each in troubles for host in each.hosts}
     replica_of = {host: state.places[host] // STAGES for host in faulty}
@@ -177,6 +189,7 @@ if __name__ == "__main__":
     parser.add_argument("hosts", type=int, nargs="+")
     parser.add_argument("--faults", type=int, default=40)
     parser.add_argument("--dark", type=int, default=0, metavar="HOSTS")
+    parser.add_argument("--ports", action="store_true", help="its hosts only lose their ports")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--slowdown", type=float, default=2.5, help="of a coordinator's cores")
     parser.add_argument("--for-s", type=float, default=0.0, help="go on for at least so long")

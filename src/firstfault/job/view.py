@@ -95,8 +95,10 @@ class View(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     def places(self, job: Job) -> dict[str, int]:
         """Each holder's place."""
-        holders = dict(enumerate(job.hosts))
-        holders.update((place, host) for place, host in self.moved.items() if place in holders)
-        places = dict(zip(holders.values(), holders, strict=True))
+        holders = list(job.hosts)
+        for place, host in self.moved.items():
+            if 0 <= place < len(holders):
+                holders[place] = host
+        places = dict(zip(holders, range(len(holders)), strict=True))
         places.pop("", None)
         return places

@@ -92,7 +92,8 @@ class Supplies:
     def spares(self, now: Now, unheard: Collection[str] | None = None) -> list[str]:
         """Those that a plan could use, the best first."""
         state, ready, used = self._state, self.idle(now), _listed(self._state)
-        unheard = self._roster.missed_by_all(state, now.mono_s) if unheard is None else unheard
+        if unheard is None:
+            unheard = self._roster.missed_by_all(state, now.mono_s, among=set(ready))
         returned, struck = state.standings.returned_at_ns, state.standings.strikes
         tested = state.hosts.diagnoses.is_testing
         ready.sort(key=lambda h: (h in unheard, h in returned, h in struck, tested(h), h in used))

@@ -62,13 +62,17 @@ class Evidence:
     def includes(self, channel: str, host: str) -> bool:
         """It does not go through the members, since a vote's are the whole job."""
         require(channels.is_within(channel, self.job.ranks), f"{channel} is not of the job's ranks")
-        place, members = self._places.get(host), channels.members(channel)
+        place, members = self.places.get(host), channels.members(channel)
         ranks = () if place is None else Topology(self.job).ranks_at(place)
         return any(rank in members for rank in ranks)
 
     @cached_property
-    def _places(self) -> dict[str, int]:
+    def places(self) -> dict[str, int]:
         return self.view.places(self.job)
+
+    @cached_property
+    def heard(self) -> set[str]:
+        return self.places.keys() - self.silences.keys()
 
     def position(self, rank: int) -> Position | None:
         report = self.latest.get(self.host(rank))

@@ -39,7 +39,7 @@ def _awaited_s(host: str, evidence: Evidence) -> float:
 
 def _holds_up_the_job(host: str, evidence: Evidence) -> bool:
     """Whether the job stands still, a rank waits with this host, or it is a whole replica."""
-    topology, place = Topology(evidence.job), evidence.view.places(evidence.job).get(host)
+    topology, place = Topology(evidence.job), evidence.places.get(host)
     if place is None or not evidence.bundle.moving:
         return True
     ranks = {*topology.ranks_at(place)}
@@ -80,7 +80,7 @@ def check_switches(verdict: Verdict, evidence: Evidence) -> None:
         probes = evidence.probes.get(host, {}).items()
         is_off = all(p.result == "silent" or by in named for by, p in probes)
         require(is_off, f"{host} answers a probe")
-    places = evidence.view.places(evidence.job)
+    places = evidence.places
     for host in sorted(places.keys() & behind - named):
         is_idle = Topology(evidence.job).replicas_at(places[host]) <= {*evidence.view.parked}
         report = evidence.latest.get(host)

@@ -59,7 +59,7 @@ def check_spin(finding: Finding, proof: Proof, evidence: Evidence) -> None:
     check_stall(replace(finding, hosts=own), proof, evidence)
     roots = list(filter(None, map(evidence.position, finding.ranks)))
     require(all(root.is_busy for root in roots), "it does not spin")
-    topology, places = Topology(evidence.job), evidence.view.places(evidence.job)
+    topology, places = Topology(evidence.job), evidence.places
     tied = topology.closure(topology.replica(root.rank) for root in roots)
     for host in finding.hosts if evidence.job.elastic else ():
         is_tied = host in places and not tied.isdisjoint(topology.replicas_at(places[host]))
