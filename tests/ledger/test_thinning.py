@@ -35,6 +35,7 @@ from tests.ledger import model
 from tests.ledger.chaos import Chaos
 from tests.ledger.test_real_disks import FIXTURE, Site, empty, rot
 from tests.ledger.test_snapshots import contents, decider_after, fuzzed_ledger, history_after
+from tests.open_bugs import open_bug
 from tests.operator.staged import until
 
 DAY_S = 86_400.0
@@ -114,6 +115,13 @@ def test_the_disk_use_levels_off_and_the_latest_bundles_stay(tmp_path):
         sizes.append(sum(path.stat().st_size for path in (tmp_path / "ledger").iterdir()))
     assert len(sizes) == 20 and max(sizes) <= limit_bytes
     assert kept(tmp_path, Volumes(tmp_path).end()) == [False] * 252 + [True] * 28
+
+
+@open_bug("nothing else holds a bundle that the disk has no room for")
+def test_every_verdict_can_be_replayed_though_the_ledger_is_over_its_limit(tmp_path):
+    end = written(tmp_path, follow_ups(range(3)), volume_values=1)
+    thinner(tmp_path).thin(end.slot)
+    assert all(kept(tmp_path, end))
 
 
 def test_no_bundle_goes_within_the_limit_or_from_a_volume_in_repair(tmp_path):

@@ -4,6 +4,7 @@ import pytest
 
 pytest.importorskip("torch")
 
+from tests.open_bugs import the_rest_is_an_open_bug
 from tests.pytorch.conftest import read_notes
 from tests.pytorch.test_planned_work import Operated
 
@@ -74,6 +75,16 @@ def test_so_is_a_rerun_with_other_replicas(job, form, before, after):
     assert done.status == 1 and f"places of {before} replicas" in done.output and not done.notes
     done = job(SCRIPT, form, 6, hosts=before)
     assert done.status == 0 and done.notes and is_each_once(first + done.notes)
+
+
+def test_and_one_whose_counts_first_choose_data_after_the_first_step(job, request):
+    text = SCRIPT.replace(
+        "= place.next, place", "= place.next if step.number % 3 else sample, place"
+    )
+    first, done = job(text, "cursor", 3, hosts=2).notes, job(text, "cursor", 6, hosts=3)
+    assert is_each_once(first) and done.status == (not done.notes)
+    the_rest_is_an_open_bug(request, "only a loop's first step shows what its Counts choose")
+    assert is_each_once(first + done.notes)
 
 
 def test_a_rerun_with_other_replicas_goes_on_with_the_next_batch(job):
