@@ -20,7 +20,7 @@ def output(*command):
 
 def draining():
     """All such nodes, and those of them that firstfault's own hook did not drain."""
-    lines = output("sinfo", "--noheader", "--Node", "--states=drain", "--format=%N %E")
+    lines = output("sinfo", "--all", "--noheader", "--Node", "--states=drain", "--format=%N %E")
     reasons = dict(line.partition(" ")[::2] for line in lines.splitlines())
     return set(reasons), {node for node in reasons if not reasons[node].startswith("firstfault ")}
 
@@ -39,9 +39,11 @@ def next_move(status, hosts, drained, leaving):
 def main():
     drained, leaving = draining()
     hosts = json.loads(output("firstfault", "hosts", "--json"))
-    ours = {row["host"] for row in hosts if {each["text"] for each in row["against"]} == {REASON}}
-    if ours - drained:
-        print(output("firstfault", "release", *sorted(ours - drained)), end="")
+    ours = {row["host"] for row in hosts if any(x["text"] == REASON for x in row["against"])}
+    if ours - drained:  # whatever else is against them stays
+        print(
+            output("firstfault", "release", "--eviction", REASON, *sorted(ours - drained)), end=""
+        )
     # Its exit status only says how the job is.
     status = subprocess.run(["firstfault", "status", "--json"], check=False, stdout=subprocess.PIPE)
     move = sorted(next_move(json.loads(status.stdout), hosts, drained, leaving))

@@ -49,6 +49,17 @@ def test_a_file_as_a_site_saves_it_gives_the_clean_files_switches(load, text):
     assert shape(load(text)) == shape(load(CLEAN))
 
 
+def test_rows_that_slurm_prints_for_several_blocks_add_nothing(load):
+    blocks = LEAVES.replace("Switch", "Block")
+    printed = blocks + "AggregatedBlock=s[0-1] BlockIndex=2 Nodes=n[01-04] BlockSize=4\n"
+    assert shape(load(printed)) == shape(load(blocks))
+
+
+def test_a_node_outside_the_job_may_be_under_two_leaves(load):
+    more = "SwitchName=s8 Nodes=store\nSwitchName=s9 Nodes=store\n"
+    assert shape(load(LEAVES + more)) == shape(load(LEAVES)) | {"s8": [], "s9": []}
+
+
 def test_blocks_are_leaves_and_may_be_empty(load):
     text = LEAVES.replace("Switch", "Block") + "BlockName=s2 Nodes=\nBlockSizes=2,4\n"
     assert shape(load(text)) == shape(load(LEAVES)) | {"s2": []}

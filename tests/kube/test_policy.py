@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from firstfault import records
 from firstfault.integrations.kubernetes import objects, policy
-from firstfault.integrations.kubernetes.objects import CORDONED_BY, INTERRUPTED
+from firstfault.integrations.kubernetes.objects import CORDONED_BY, CORDONED_FOR, INTERRUPTED
 from firstfault.integrations.kubernetes.policy import GONE, Ask, Delete, Patch, Picture
 from firstfault.integrations.kubernetes.settings import Settings
 from firstfault.pool.hosts import Hosts
@@ -33,6 +33,8 @@ TOLERATIONS = [
 class World:
     """Three replicas of two hosts train on h0 to h5."""
 
+    owner = "us"
+
     def __init__(self, spares=("s0", "s1"), **status):
         self.nodes, self.pods, self.rows, self.hosted = {}, {}, {}, {}
         for place, host in enumerate([*(f"h{number}" for number in range(6)), *spares]):
@@ -50,8 +52,8 @@ class World:
         spec["template"] = {"spec": {"tolerations": TOLERATIONS}}
         self.job = msgspec.convert({"metadata": metadata, "spec": spec}, objects.Job)
 
-    def node(self, name, by=None, xid="False", **spec):
-        metadata = {"name": name, "annotations": {CORDONED_BY: by} if by else {}}
+    def node(self, name, by=None, xid="False", why="", **spec):
+        metadata = {"name": name, "annotations": {CORDONED_BY: by, CORDONED_FOR: why} if by else {}}
         status = {"conditions": [{"type": "GpuXidError", "status": xid}]}
         body = {"metadata": metadata, "spec": spec, "status": status}
         self.nodes[name] = msgspec.convert(body, objects.Node)
@@ -74,7 +76,7 @@ class World:
     def picture(self):
         return Picture(
             SETTINGS,
-            "us",
+            self.owner,
             self.nodes,
             self.pods,
             self.job,
@@ -185,9 +187,10 @@ def test_a_pod_that_was_replaced_between_two_looks_has_lost_its_ranks():
 def test_a_job_that_allows_no_restart_is_never_restarted(kind):
     world = World(**kind)
     world.node("h0", unschedulable=True)
-    world.pod("h1", left_s=1)
     del world.pods["h2"]
     assert world.changes() == []
+    world.pod("h1", left_s=1)
+    assert not {"start", "evict"} & {str(each).split()[0] for each in world.changes()}
     world.status = replace(world.status, condition="ended", ended="terminated")
     assert world.picture.exit_status == 1 and "start" not in world.changes()
 
@@ -241,7 +244,7 @@ def test_a_fenced_host_with_a_pod_comes_to_be_diagnosed(has_left):
     world.set_aside("s0", "suspect")
 
     def record(each):
-        hosts.apply(each, SimpleNamespace(wall_ns=0, request_id=""), 1)
+        hosts.apply(each, SimpleNamespace(wall_ns=0, request_id="", actor=""), 1)
         hosts.settle((), 0)
         state = hosts.state_of("s0", has_place=False, has_trained=False)
         awaits = hosts.diagnoses.wanted("s0") is not None
@@ -292,3 +295,87 @@ def test_a_job_that_loses_most_pods_saves_and_starts_again():
     assert world.changes() == ["start"]
     world.status = replace(world.status, condition="starting", ended="")
     assert world.changes() == [("r-1", {INTERRUPTED: None})]
+
+
+def test_a_deleted_pod_stops_a_job_that_allows_no_restart_before_it_leaves():
+    (world := World(elastic=False)).pod("h1", left_s=599)
+    assert world.changes() == [("r-1", {INTERRUPTED: "true"})]
+    world.make_job({INTERRUPTED: "true"})
+    assert world.changes() == ["stop"] and not world.picture.may_leave("h1")
+    world.status = replace(world.status, condition="ended", ended="stopped")
+    assert world.picture.may_leave("h1") and world.picture.exit_status == 1
+
+
+def test_but_a_spares_pod_does_not_and_nothing_stops_a_job_that_is_only_watched():
+    (world := World(elastic=False)).pod("s0", left_s=599)
+    assert world.changes() == ["evict s0"]
+    (world := World(observe_only=True)).pod("h1", left_s=1)
+    assert world.changes() == [] and world.picture.may_leave("h1")
+
+
+def test_a_job_stops_before_the_grace_of_a_pod_ends_whose_eviction_is_refused():
+    (world := World(spares=())).pod("h0", left_s=150)
+    assert world.changes() == [("r-1", {INTERRUPTED: "true"})]
+    world.set_aside("h0", "evicted", "Kubernetes: its pod is being deleted")
+    assert world.changes() == []
+
+
+@pytest.mark.parametrize("condition", ["held", "stalled"])
+def test_a_quarantined_holders_pod_makes_way_once_the_job_waits_for_a_spare(condition):
+    (world := World(spares=(), condition=condition)).set_aside("h0", "quarantined")
+    world.node("h0", by="us", unschedulable=True)
+    assert world.changes() == ["delete h0"] * (condition == "held")
+    world.pod("h0", left_s=1)
+    assert condition != "held" or (world.changes() == [] and world.picture.may_leave("h0"))
+
+
+def test_a_condition_is_cordoned_before_the_first_job_and_no_old_fault_is_released():
+    (world := World(spares=(), condition="waiting", job="")).rows.clear()
+    world.node("h0", xid="True")
+    world.node("old", by="us", why="a quarantine: Xid 79", unschedulable=True)
+    assert world.changes() == ["wait", ("h0", {"unschedulable": True})]
+
+
+@pytest.mark.parametrize("observes", [False, True])
+def test_a_host_whose_fault_was_only_observed_gets_no_place_in_the_next_run(observes):
+    world = World(spares=(), condition="ended", job="an earlier run", observe_only=True)
+    world.rows["h0"] = replace(world.rows["h0"], against=(Against("record", "Xid 79", 0),))
+    settings = replace(SETTINGS, job={"policy": {"observe_only": observes}})
+    found = policy.changes(changed(world.picture, settings=settings))
+    assert list(map(brief, found)) == ["wait"] + [("h0", {"unschedulable": True})] * (not observes)
+
+
+@pytest.mark.parametrize("is_known", [True, False])
+def test_a_new_install_takes_over_the_cordon_of_a_quarantine_that_its_ledger_has(is_known):
+    (world := World()).owner = "n/r/new"
+    del world.pods["s0"], world.pods["s1"], world.rows["s1"]
+    world.set_aside("s0", "quarantined") if is_known else world.rows.pop("s0")
+    world.node("s0", by="n/r/old", why="a quarantine: Xid 79", unschedulable=True)
+    world.node("s1", by="n/other/old", unschedulable=True)
+    marks = [each.annotations[CORDONED_BY] for each in policy.changes(world.picture)]
+    assert marks == ["n/r/new"] * is_known
+
+
+@pytest.mark.parametrize("actor", ["ana", policy.ACTOR])
+def test_only_a_spare_that_the_controller_removed_comes_back_with_its_pod(actor):
+    del (world := World(removed={"s0": actor})).rows["s0"]
+    assert world.changes() == ["spares s0"] * (actor == policy.ACTOR)
+
+
+@pytest.mark.parametrize(("condition", "left_s"), [("ended", 0), ("ended", 1), ("training", 0)])
+def test_a_pod_on_a_lost_node_is_deleted_by_force_after_the_job_and_its_grace(condition, left_s):
+    world = World(condition=condition, ended="stopped" * (condition == "ended"))
+    ready = objects.NodeStatus(conditions=(objects.Condition(type="Ready", status="True"),))
+    world.nodes["s1"] = replace(world.nodes["s1"], status=ready)
+    world.pod("s0", left_s)
+    world.pod("s1", left_s)
+    forced = [each for each in policy.changes(world.picture) if isinstance(each, Delete)]
+    assert forced == [Delete(world.pods["s0"], True)] * (condition == "ended" and not left_s)
+
+
+def test_a_toleration_that_admission_gave_the_pods_counts():
+    (world := World()).node("h0", **taint("amd.com/gpu"))
+    added = (objects.Toleration(key="amd.com/gpu", operator="Exists"),)
+    spec = replace(world.pods["h0"].spec, tolerations=added)
+    world.pods["h0"] = replace(world.pods["h0"], spec=spec)
+    assert world.changes() == []

@@ -16,7 +16,7 @@ SCRIPT = Path(__file__).parents[2] / "deploy/slurm/follow_drains.py"
 REASON = "Slurm is draining it"
 EVICT = f"evict --yes --wait=0 --reason {REASON}"
 PROGRAMS = {
-    "sinfo": "cat drained",
+    "sinfo": 'case "$*" in *--all*) cat drained;; esac',  # as in a partition that is closed
     "firstfault": 'if [ -e "$1.json" ]; then cat "$1.json"; else echo "$@"; fi',
 }
 
@@ -62,4 +62,4 @@ def test_a_drain_never_costs_the_job_a_replica_or_its_spares(follow):
 
 def test_it_releases_only_what_it_evicted_once_slurm_has_resumed_it(follow):
     against = {"a": [REASON], "b": [REASON], "c": ["a fan"], "d": [REASON, "Xid 79"]}
-    assert follow("b firmware", against=against) == ["release a"]
+    assert follow("b firmware", against=against) == [f"release --eviction {REASON} a d"]

@@ -279,10 +279,11 @@ def resize(
 
 @click.command()
 @_hosts_argument
+@click.option("--eviction", metavar="REASON", default="", help="Lift only that eviction.")
 @with_client
-def release(client: Client, hostlists: tuple[str, ...], as_json: bool) -> None:
+def release(client: Client, hostlists: tuple[str, ...], eviction: str, as_json: bool) -> None:
     """Return quarantined, suspect, held or evicted hosts to the pool, and clear their strikes."""
-    _act(client, as_json, "release", hosts=(some_hosts(hostlists),))
+    _act(client, as_json, "release", hosts=(some_hosts(hostlists),), eviction=eviction)
 
 
 @click.group()

@@ -191,6 +191,8 @@ class JobTable(ShapeTable):
             return f"has a bad list: {error}"
         except ValueError as error:
             return str(error)
+        if host := next(filter(fabric.doubled.__contains__, (*self.hosts, *self.spares)), None):
+            return f"lists host {host} twice, under {fabric.doubled[host]}"
         unlisted = [host for host in self.hosts if host not in fabric]
         return f"puts {hostlist.brief(unlisted)} under no switch" if unlisted else ""
 

@@ -18,8 +18,9 @@ MAX_FILES = 256
 
 _PAIR = re.compile(r'\s*+([\w.]++)\s*+=\s*+(?:"([^"]*+)"|(?!\w++=)([^\s"]*+)|)')
 _INCLUDE = re.compile(r'include\s+"?([^"]+)"?', re.IGNORECASE)
+_OF_BLOCKS = "aggregatedblock"  # a row that only repeats the hosts of several blocks
 _KEYS = ("switchname", "blockname", "nodes", "switches")
-_UNUSED_KEYS = ("linkspeed", "level", "blocksizes", "blocksize", "blockindex")
+_UNUSED_KEYS = ("linkspeed", "level", "blocksizes", "blocksize", "blockindex", _OF_BLOCKS)
 
 
 class SwitchTable(Table):
@@ -82,7 +83,7 @@ def _pairs(line: str) -> dict[str, str]:
 
 
 def _switch(pairs: dict[str, str]) -> list[Switch]:
-    if pairs.keys().isdisjoint(_KEYS):
+    if pairs.keys().isdisjoint(_KEYS) or _OF_BLOCKS in pairs:
         return []
     name, below = pairs.get("switchname") or pairs.get("blockname"), pairs.get("switches", "")
     if not name:

@@ -1,7 +1,7 @@
 """The switches of a site's training network, and which hosts lie under each.
 
 A host is under one leaf. A switch may be under several others, as the leaves of a fat tree are.
-Nothing is assumed of a host that no switch lists.
+Nothing is assumed of a host that no switch lists, or that several do.
 """
 
 from collections.abc import Collection, Iterable, Sequence
@@ -27,8 +27,14 @@ class Fabric:
         """Raises ValueError, with the cause, unless they form a hierarchy."""
         self._leaf: dict[str, str] = {}
         self._plugged: dict[str, list[str]] = {}
+        self._listed = 0
+        self.doubled: dict[str, str] = {}  # the hosts that are listed twice, and where
         for switch in switches:
             self._plug(switch)
+        for host in self.doubled:
+            del self._leaf[host]
+        for name, hosts in self._plugged.items() if self.doubled else ():
+            self._plugged[name] = [host for host in hosts if host not in self.doubled]
         self._upward = _upward(switches)
         self._under: dict[str, frozenset[str]] = {}
 
@@ -72,9 +78,10 @@ class Fabric:
         for host in self._plugged[switch.name]:
             if first := self._leaf.get(host):
                 where = first if first == switch.name else f"{first} and {switch.name}"
-                raise ValueError(f"lists host {host} twice, under {where}")
+                self.doubled.setdefault(host, where)
             self._leaf[host] = switch.name
-        if len(self._leaf) > 4 * hostlist.MAX_HOSTS:
+        self._listed += len(self._plugged[switch.name])
+        if self._listed > 4 * hostlist.MAX_HOSTS:
             raise ValueError(f"passes the limit of {4 * hostlist.MAX_HOSTS:,} hosts")
 
 

@@ -29,7 +29,7 @@ class Hosts:
     def __init__(self) -> None:
         self.known: dict[str, None] = {}  # the job's hosts and spares, in order of arrival
         self.added: dict[str, None] = {}  # by an operator, so that they outlast a job's file
-        self.removed: frozenset[str] = frozenset()  # from the pool, so they cannot offer themselves
+        self.removed_by: dict[str, str] = {}  # the hosts that were taken out of the pool
         self.standings = Standings()
         self.released: dict[str, int] = {}  # host -> the slot of an operator's latest release
         self.lately_released: dict[str, int] = {}  # the latest's stamp, unless it was missed
@@ -46,6 +46,11 @@ class Hosts:
         self._echoes_to_ns: dict[str, int] = {}  # the part of `echoed` that dead GPUs explain
         self._links_passed: dict[str, int] = {}  # host -> the entry in which they last did
         self._index = 0  # of the entry that is being applied
+
+    @property
+    def removed(self) -> frozenset[str]:
+        """They cannot offer themselves."""
+        return frozenset(self.removed_by)
 
     def state_of(self, host: str, *, has_place: bool, has_trained: bool) -> HostState:
         standings = self.standings
@@ -101,12 +106,13 @@ class Hosts:
             case records.AddSpares():
                 self.known.update(dict.fromkeys(record.hosts))
                 self.added.update(dict.fromkeys(record.hosts if entry.request_id else ()))
-                self.removed -= frozenset(record.hosts)
+                for host in record.hosts:
+                    self.removed_by.pop(host, None)
             case records.RemoveSpares():
                 for host in record.hosts:
                     self.known.pop(host, None)
                     self.added.pop(host, None)
-                self.removed |= frozenset(record.hosts)
+                self.removed_by |= dict.fromkeys(record.hosts, entry.actor)
                 self._forget_wishes(record.hosts)
             case records.SitOut():
                 self.outages.sit_out(record.hosts, wall_ns)
@@ -204,7 +210,7 @@ class Hosts:
     def _owed(self) -> Iterator[tuple[str, Wanted]]:
         """To each host that a pass would bring back, unless it is having that diagnosis now."""
         for host, why in self.standings.aside.items():
-            if not is_fenced(why) or host in self.removed or self.standings.has(host, "record"):
+            if not is_fenced(why) or host in self.removed_by or self.standings.has(host, "record"):
                 continue
             wanted = self._fences(host)[-1]
             if (under_way := self.diagnoses.testing(host)) and under_way.slot > wanted.slot:
@@ -256,7 +262,7 @@ class Hosts:
         self.outages.end([host])
 
     def _begin(self, job: Job) -> None:
-        self.known = {host: None for host in job.hosts + job.spares if host not in self.removed}
+        self.known = {host: None for host in job.hosts + job.spares if host not in self.removed_by}
         own, self.halted = set(job.hosts), {}
         self.outages.end(self.outages.latest)
         self.added = {host: None for host in self.added if host not in own}

@@ -161,6 +161,7 @@ class Status(Struct, frozen=True, kw_only=True):
     spares: tuple[str, ...]
     ready_spares: tuple[str, ...]
     aside: tuple[HostRow, ...]
+    removed: dict[str, str] = {}  # by `spares remove`: each host, and who asked
     diagnosing: tuple[str, ...] = ()  # hosts whose tests are running
     incidents: int
     last_incident: IncidentRow | None

@@ -79,6 +79,7 @@ def status(
         if live
         else (),
         aside=tuple(hosts.rows(history, live, state.aside)),
+        removed=dict(state.hosts.removed_by),
         diagnosing=tuple(h for each in state.hosts.diagnoses.open.values() for h in each.wanted),
         incidents=len(state.incidents),
         last_incident=incidents.row(history, last, Figures(history, live, now_ns))

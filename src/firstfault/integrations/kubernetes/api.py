@@ -6,16 +6,17 @@ import time
 import zlib
 from base64 import b64encode
 from collections.abc import Callable, Mapping
+from contextlib import closing
 from typing import Any, Generic, TypeVar
 
 import msgspec
 import structlog
-from kubernetes import client, config, watch
+from kubernetes import client, config
 from urllib3.exceptions import HTTPError
 
 from firstfault.config.cluster import dns_label
 from firstfault.integrations.kubernetes.objects import Job, Node, Object, Pod, Secret
-from firstfault.integrations.kubernetes.policy import Patch
+from firstfault.integrations.kubernetes.policy import Delete, Patch
 from firstfault.integrations.kubernetes.settings import AUDIENCE, Settings
 
 FAILURES: tuple[type[Exception], ...] = (client.ApiException, HTTPError, OSError)
@@ -36,9 +37,13 @@ def why(error: Exception) -> str:
 def _read(call: Callable[..., Any], *arguments: str, **query: str) -> Any:
     """As plain JSON. The client's own models would keep every field of thousands of objects."""
     answer = call(*arguments, **query, _preload_content=False, _request_timeout=TIMEOUT_S)
+    return msgspec.json.decode(_checked(answer).data)
+
+
+def _checked(answer: Any) -> Any:
     if answer.status != 200:
         raise client.ApiException(answer.status, body=answer.data.decode(errors="replace"))
-    return msgspec.json.decode(answer.data)
+    return answer
 
 
 class Mirror(Generic[_T]):
@@ -65,16 +70,22 @@ class Mirror(Generic[_T]):
         listed = _read(self._call, **self._query)
         found = msgspec.convert(listed.pop("items"), list[self._kind])  # type: ignore[name-defined]
         objects = self.objects = {each.metadata.name: each for each in found}
-        for event in watch.Watch().stream(
-            self._call, **self._query, resource_version=listed["metadata"]["resourceVersion"],
-            deserialize=False, timeout_seconds=WATCH_S, _request_timeout=WATCH_S + TIMEOUT_S,
-        ):  # fmt: skip
-            each = msgspec.convert(event["object"], self._kind)
-            objects = objects | {each.metadata.name: each}
-            if event["type"] == "DELETED":
-                del objects[each.metadata.name]
-            self.objects = objects
-            self._changed.set()
+        # The client's own `Watch` fails on an ERROR event, unless it also makes its models.
+        answer = self._call(
+            **self._query, watch=True, resource_version=listed["metadata"]["resourceVersion"],
+            timeout_seconds=WATCH_S, _preload_content=False, _request_timeout=WATCH_S + TIMEOUT_S,
+        )  # fmt: skip
+        with closing(_checked(answer)):
+            for event in map(msgspec.json.decode, filter(bytes.strip, answer)):
+                if event["type"] == "ERROR":  # such as 410, once that version has expired
+                    status = event["object"]
+                    raise client.ApiException(status.get("code"), body=status.get("message"))
+                each = msgspec.convert(event["object"], self._kind)
+                objects = objects | {each.metadata.name: each}
+                if event["type"] == "DELETED":
+                    del objects[each.metadata.name]
+                self.objects = objects
+                self._changed.set()
 
 
 class Api:
@@ -109,9 +120,10 @@ class Api:
         else:
             self._batch.patch_namespaced_job(seen.name, self._settings.namespace, body, **_MERGE)
 
-    def delete(self, pod: Pod) -> None:
-        name, namespace = pod.metadata.name, self._settings.namespace
-        self._core.delete_namespaced_pod(name, namespace, _request_timeout=TIMEOUT_S)
+    def delete(self, change: Delete) -> None:
+        name, namespace = change.pod.metadata.name, self._settings.namespace
+        grace = {"grace_period_seconds": 0} if change.by_force else {}
+        self._core.delete_namespaced_pod(name, namespace, **grace, _request_timeout=TIMEOUT_S)
 
     def publish(self, pods: Mapping[str, Pod]) -> None:
         """Makes each node's name stand for its pod's address, in the hosts' Service."""

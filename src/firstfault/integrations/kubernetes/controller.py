@@ -22,7 +22,6 @@ from firstfault.integrations.kubernetes.policy import Ask, Change, Delete, Patch
 from firstfault.integrations.kubernetes.settings import Settings, read_settings
 from firstfault.wire.peers import Address
 
-ACTOR = "kubernetes"
 LOOK_EVERY_S = 1.0
 LEAST_GAP_S = 0.1
 MAX_REFUSED_WAIT_S = 30.0
@@ -90,8 +89,9 @@ class Controller:
                         "changed", name=change.of.metadata.name, **change.spec, **change.annotations
                     )
                 case Delete():
-                    self._api.delete(change.pod)
-                    _log.info("deleted an idle pod on a closed node", pod=change.pod.metadata.name)
+                    self._api.delete(change)
+                    node = "lost" if change.by_force else "closed"
+                    _log.info(f"deleted an idle pod on a {node} node", pod=change.pod.metadata.name)
         except _PASSING as error:
             what = f"`{change.verb}`" if isinstance(change, Ask) else "a change in Kubernetes"
             return f"{what} was refused: {why(error)}"
@@ -103,7 +103,7 @@ class Controller:
         if last and now_s < last.again_s:
             return last.why
         try:
-            _log.info(self._client.act(ask.verb, actor=ACTOR, **ask.fields).entry.text)
+            _log.info(self._client.act(ask.verb, actor=policy.ACTOR, **ask.fields).entry.text)
         except Rejected as error:
             first_s = last.first_s if last else now_s
             wait_s = min((now_s - first_s) / 4, MAX_REFUSED_WAIT_S)

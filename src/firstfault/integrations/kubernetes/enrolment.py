@@ -53,10 +53,11 @@ class Enrolment(ThreadingHTTPServer):
         return Answer(
             files=self._authority.files_for(host),
             exit_status=seen.exit_status if seen and seen.is_own(pod) else None,
-            may_leave=(seen.is_free(host) or not seen.may_restart) if seen else None,
+            may_leave=seen.may_leave(host) if seen else None,
             restarts=pod.train.restart_count,
             last_end=pod.train.last_state.terminated.reason,
             ask_again_s=max(LEAST_GAP_S, len(self._api.pods.objects or ()) / ASKS_PER_S),
+            is_leaving=pod.is_leaving,
         )
 
     def handle_error(self, request: Any, client_address: Any) -> None:

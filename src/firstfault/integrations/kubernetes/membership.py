@@ -70,6 +70,9 @@ class Membership:
         if answer is None:
             return None
         self._take(answer, now_s)
+        if answer.is_leaving and not is_deleted:
+            self.on_deletion()
+            return None
         return (DELETED if answer.may_leave else None) if is_deleted else answer.exit_status
 
     def _take(self, answer: Answer, now_s: float) -> None:

@@ -65,6 +65,10 @@ class Node(Object, frozen=True, kw_only=True):
     spec: NodeSpec = NodeSpec()
     status: NodeStatus = NodeStatus()
 
+    @property
+    def is_ready(self) -> bool:
+        return Condition(type="Ready", status="True") in self.status.conditions
+
 
 class Terminated(_Part, frozen=True, kw_only=True):
     reason: str = ""

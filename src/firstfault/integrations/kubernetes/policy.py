@@ -8,7 +8,9 @@
 | Half of that pod's grace has passed | Its host is evicted, whatever that costs |
 | A host with ranks and no pod | It is evicted at once |
 | An idle pod on a closed node | It is deleted, so the Job makes another elsewhere |
-| A quarantined host, or a node with a condition | It is cordoned, for as long as that lasts |
+| A broken host, or a node with a condition | It is cordoned, for as long as that lasts |
+| A deleted pod whose work cannot move | The job stops, so that nobody is blamed |
+| A pod that has outlived its grace on a lost node, after the job | It is deleted by force |
 | The Job is suspended, replaced, or loses most pods | The job stops, with a checkpoint |
 
 Every rule holds for as long as what it sees, so a change that fails is simply asked for again.
@@ -35,8 +37,10 @@ from firstfault.integrations.kubernetes.settings import Settings
 from firstfault.pool.lifecycle import HostState
 from firstfault.report.models import HostRow, Status
 
+ACTOR = "kubernetes"
 OURS = "Kubernetes: "  # begins the reason of each eviction that is ours to lift
 GONE = f"{OURS}its pod was deleted or has failed"
+_QUARANTINE = "a quarantine: "
 # Kubernetes mirrors a cordon and its own conditions as taints. One missed lease must move nothing.
 _MIRRORS, _OUT_OF_SERVICE = "node.kubernetes.io/", "node.kubernetes.io/out-of-service"
 
@@ -56,6 +60,7 @@ class Patch(Struct, frozen=True):
 
 class Delete(Struct, frozen=True):
     pod: Pod
+    by_force: bool = False
 
 
 class Wait(Struct, frozen=True):
@@ -83,9 +88,15 @@ class Picture:
 
     @cached_property
     def working(self) -> set[str]:
-        """The hosts whose ranks the job counts on."""
+        """The hosts whose ranks the job counts on.
+
+        A quarantined host of a held job keeps its place until the spare comes that its pod keeps
+        away.
+        """
         parked, rows = set(self.status.parked), self.rows.values()
-        return {row.host for row in rows if self.is_running and not parked >= set(row.replicas)}
+        placed = (row for row in rows if self.is_running and not parked >= set(row.replicas))
+        awaits_spares = self.status.condition == "held" and self.may_restart
+        return {row.host for row in placed if not (awaits_spares and row.standing == "quarantined")}
 
     @cached_property
     def may_restart(self) -> bool:
@@ -120,22 +131,50 @@ class Picture:
     def is_free(self, host: str) -> bool:
         """Whether it has no work, and can be given none."""
         is_spare = host in self.rows and self.rows[host].standing in ("spare", "holding")
+        is_spare = is_spare and not self.fatal_record(host)
         return not self.is_running or not (is_spare or host in self.working)
+
+    def may_leave(self, host: str) -> bool:
+        """For a pod that is deleted. Nothing is evicted or stopped for one that is only watched."""
+        return self.is_free(host) or self.status.observe_only
+
+    def fatal_record(self, host: str) -> str:
+        """One for which the coordinators give an idle host no place, whatever its standing."""
+        against = self.rows[host].against if host in self.rows and host not in self.working else ()
+        return next((each.text for each in against if each.kind in ("record", "noted")), "")
+
+    def why_broken(self, host: str) -> str:
+        if (row := self.rows.get(host)) and row.standing == "quarantined":
+            return _QUARANTINE + row.reason
+        observes = self.settings.job.get("policy", {}).get("observe_only")
+        observes = observes or (self.is_running and self.status.observe_only)
+        return _QUARANTINE + text if not observes and (text := self.fatal_record(host)) else ""
 
     def has_our_cordon(self, node: Node) -> bool:
         return node.metadata.annotations.get(CORDONED_BY) == self.owner
 
+    def has_an_earlier_installs_cordon(self, node: Node) -> bool:
+        release, by = self.owner.rpartition("/")[0], node.metadata.annotations.get(CORDONED_BY, "")
+        return bool(release) and by != self.owner and by.rpartition("/")[0] == release
+
     def taint(self, node: Node) -> str:
-        """The first that keeps the job's pods off it."""
+        """The first that keeps the job's pods off it. Admission may add to their tolerations."""
         if self.job is None:
             return ""
-        tolerations = self.job.spec.template.spec.tolerations
+        pod = self.pods.get(node.metadata.name) or self._any_own_pod
+        tolerations = self.job.spec.template.spec.tolerations + (
+            pod.spec.tolerations if pod else ()
+        )
         for taint in node.spec.taints:
             is_mirror = taint.key.startswith(_MIRRORS) and taint.key != _OUT_OF_SERVICE
             is_tolerated = any(each.lasts_under(taint) for each in tolerations)
             if not (is_mirror or is_tolerated or taint.effect == "PreferNoSchedule"):
                 return taint.key
         return ""
+
+    @cached_property
+    def _any_own_pod(self) -> Pod | None:
+        return next(filter(self.is_own, self.pods.values()), None)
 
     def condition(self, node: Node) -> str:
         bad = self.settings.conditions
@@ -162,14 +201,30 @@ class Picture:
     @cached_property
     def usable(self) -> set[str]:
         ready = (host for host, pod in self.pods.items() if pod.is_ready and self.is_own(pod))
-        return {host for host in ready if not self.why_out(host)}
+        wanted = (host for host in ready if self.status.removed.get(host, ACTOR) == ACTOR)
+        return {host for host in wanted if not self.why_out(host)}
 
     @cached_property
     def is_interrupted(self) -> bool:
         """Pods that have already gone leave nothing to save, and are evicted like any other."""
-        leaving = sum(host in self.pods and self.pods[host].is_leaving for host in self.working)
-        is_most = 2 * leaving > len(self.working) and leaving > len(self.spares)
-        return is_most or bool(self.job and self.job.spec.suspend)
+        leaving = [h for h in self.working if h in self.pods and self.pods[h].is_leaving]
+        is_most = 2 * len(leaving) > len(self.working) and len(leaving) > len(self.spares)
+        is_suspended = bool(self.job and self.job.spec.suspend)
+        return is_most or is_suspended or any(map(self._cannot_move, leaving))
+
+    def _cannot_move(self, host: str) -> bool:
+        """The end of its pod would be taken for a failure of its node."""
+        if self.status.observe_only or self.has_lost_its_pod(host):
+            return False
+        is_refused = self.has_used(host, of_its_grace=3 / 4) and not self.evictions(host)
+        return is_refused or not self.may_restart
+
+    def has_used(self, host: str, of_its_grace: float) -> bool:
+        pod = self.pods.get(host)
+        if pod is None or pod.metadata.deletion_timestamp is None:
+            return False
+        left = timedelta(seconds=pod.metadata.deletion_grace_period_seconds * (1 - of_its_grace))
+        return self.now >= pod.metadata.deletion_timestamp - left
 
     @cached_property
     def spares(self) -> set[str]:
@@ -186,7 +241,7 @@ def by_node(pods: Mapping[str, Pod]) -> dict[str, Pod]:
 def changes(seen: Picture) -> list[Change]:
     """The pool is put right first, so that nothing moves or starts onto a closed node."""
     work = list(_job(seen)) or [*_losses(seen), *_moves(seen)]
-    return [*_pool(seen), *work, *_cordons(seen), *_idle_pods(seen)]
+    return [*_pool(seen), *work, *_cordons(seen), *_idle_pods(seen), *_lost_pods(seen)]
 
 
 def _ask(verb: str, hosts: list[str], **fields: Any) -> Iterator[Ask]:
@@ -247,12 +302,10 @@ def _moves(seen: Picture) -> Iterator[Change]:
 
 def _is_late(seen: Picture, host: str) -> bool:
     """Half of a pod's grace is for the Job to bring another, and the rest for the move."""
-    pod = seen.pods.get(host)
-    if pod is None or pod.metadata.deletion_timestamp is None:
+    if host not in seen.pods or not seen.pods[host].is_leaving:
         return False
-    half = timedelta(seconds=pod.metadata.deletion_grace_period_seconds / 2)
     restarts_anyway = not seen.status.elastic and bool(seen.spares)
-    return restarts_anyway or seen.now >= pod.metadata.deletion_timestamp - half
+    return restarts_anyway or seen.has_used(host, of_its_grace=1 / 2)
 
 
 def _job(seen: Picture) -> Iterator[Change]:
@@ -263,7 +316,8 @@ def _job(seen: Picture) -> Iterator[Change]:
             yield Patch(job, spec={"backoffLimit": 0})  # so its pods' failure is its own
         if job is None or job.spec.suspend or seen.exit_status is not None:
             return
-        hosts = sorted(seen.usable - {row.host for row in status.aside})
+        in_service = seen.usable - {row.host for row in status.aside}
+        hosts = sorted(host for host in in_service if not seen.fatal_record(host))
         if len(hosts) < places:
             yield Wait(f"{len(hosts)} of the {places} pods that the job needs are ready")
             return
@@ -292,13 +346,16 @@ def _stop(seen: Picture) -> Change:
 
 def _cordons(seen: Picture) -> Iterator[Patch]:
     """The scheduler ignores conditions, so only a cordon keeps the Job's next pod away."""
-    if seen.status.condition == "waiting":  # an empty ledger releases nobody
-        return
     for name, node in seen.nodes.items():
-        row, is_ours = seen.rows.get(name), seen.has_our_cordon(node)
-        why = f"a quarantine: {row.reason}" if row and row.standing == "quarantined" else ""
-        why = why or (seen.condition(node) if is_ours or name in seen.pods else "")
-        if why and not node.spec.unschedulable:
+        is_ours, broken = seen.has_our_cordon(node), seen.why_broken(name)
+        was_for_a_fault = node.metadata.annotations.get(CORDONED_FOR, "").startswith(_QUARANTINE)
+        if was_for_a_fault and seen.status.condition == "waiting":
+            continue  # an empty ledger releases nobody
+        # A release that is installed again may have a new ledger, which knows of no old fault.
+        inherits = seen.has_an_earlier_installs_cordon(node) and (broken or not was_for_a_fault)
+        is_ours = is_ours or bool(inherits)
+        why = broken or (seen.condition(node) if is_ours or name in seen.pods else "")
+        if why and (inherits or not node.spec.unschedulable):
             marks: dict[str, str | None] = {CORDONED_BY: seen.owner, CORDONED_FOR: why[:1000]}
             yield Patch(node, {"unschedulable": True}, marks)
         elif is_ours and not why:
@@ -311,3 +368,11 @@ def _idle_pods(seen: Picture) -> Iterator[Delete]:
         is_barred = node and (node.spec.unschedulable or seen.taint(node))
         if is_barred and seen.is_free(host) and not pod.is_leaving and seen.exit_status is None:
             yield Delete(pod)
+
+
+def _lost_pods(seen: Picture) -> Iterator[Delete]:
+    """A Job ends only once all its pods have, and no kubelet will say so of these."""
+    for host, pod in seen.pods.items() if seen.exit_status is not None else ():
+        is_lost = host not in seen.nodes or not seen.nodes[host].is_ready
+        if is_lost and seen.has_used(host, of_its_grace=1):
+            yield Delete(pod, by_force=True)

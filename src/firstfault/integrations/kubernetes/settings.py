@@ -42,6 +42,7 @@ class Answer(Struct, frozen=True, kw_only=True):
     restarts: int  # of its training container
     last_end: str  # why the one before ended
     ask_again_s: float
+    is_leaving: bool = False  # a first process drops a SIGTERM that comes before its handler
 
 
 def read_settings(config_path: Path) -> Settings:
