@@ -52,11 +52,15 @@ def once(record: Record) -> Iterator[str]:
     for (host, _), numbers in convictions.items():
         if len(numbers) > 1:
             yield f"one fatal record on {host} caused verdicts {numbers}"
-    answers = collections.defaultdict(set)
+    answers, left = collections.defaultdict(set), {}  # the roots that a plan left for a later one
     for entry in record.planned:
-        for ruling in filter(None, map(record.incidents.get, entry.plan["incidents"])):
-            for fault in record.named_faults(ruling):
-                answers[fault["what"], fault["target"], fault["at_s"]].add(entry.plan["epoch"])
+        rests = {each["incident"]: each.get("rest", ()) for each in entry.plan["closings"]}
+        for number in filter(record.incidents.get, entry.plan["incidents"]):
+            before, left[number] = left.get(number), rests.get(number, ())
+            for fault in record.named_faults(record.incidents[number]):
+                host = fault["target"]
+                if host not in left[number] and (not before or host in before):
+                    answers[fault["what"], host, fault["at_s"]].add(entry.plan["epoch"])
     for (what, host, _), epochs in answers.items():
         if len(epochs) > 1:
             yield f"one fault on {host} ({what}) caused the plans of epochs {sorted(epochs)}"

@@ -47,9 +47,10 @@ def is_away(finding: Finding) -> bool:
 def confirmation(state: JobState, host: str, reason: str) -> Closing | None:
     """For a host that has proved broken: confirms the verdict that only replaced it, if one did."""
     for each in state.standings.reasons.get(host, ()):
-        closing = state.incidents[each.incident - 1].closing if each.incident else None
-        if closing and closing.how == "replaced":
-            return Closing(closing.incident, "confirmed", reason, struck=(host,))
+        incident = state.incidents[each.incident - 1] if each.incident else None
+        if incident and incident.closing and incident.closing.how == "replaced":
+            rest = incident.rest.hosts if incident.rest else ()
+            return Closing(incident.number, "confirmed", reason, struck=(host,), rest=rest)
     return None
 
 

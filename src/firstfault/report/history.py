@@ -340,7 +340,8 @@ class History:
         swaps = tuple(Swap(at, state.view.holder(state.job, at), came) for at, came in moves)
         for number in plan.incidents:
             course = self.courses[number - 1]
-            course.planned_wall_ns, course.restarted, course.swaps = wall_ns, holders, swaps
+            course.planned_wall_ns = course.planned_wall_ns or wall_ns  # of its first roots
+            course.restarted, course.swaps = course.restarted + holders, course.swaps + swaps
         self._note_superseded(plan)
         refilled = (each for each in state.unsettled.values() if each.status == "parked")
         for incident in refilled if plan.trigger == "refill" else ():

@@ -63,6 +63,8 @@ def _action(incident: Incident, course: Course) -> str:
         later = [swap.came for swap in course.swaps if swap.came and not plan.moves[swap.place]]
         text = words.plan_line(plan) + f"; {hostlist.brief(later)} came later" * bool(later)
         again = f"; before it trained, incident {course.superseded_by} restarted it again"
+        if incident.rest:
+            text += f"; no plan yet for {hostlist.brief(incident.rest.hosts)}"
         return text + again * bool(course.superseded_by)
     if incident.would_plan:
         return f"observe-only; would have opened {words.plan_line(incident.would_plan)}"

@@ -35,10 +35,20 @@ def one_plan_for_each_failure(run: Run) -> Iterator[str]:
     for epoch, rivals in plans.items():
         if len(rivals) > 1:
             yield f"epoch {epoch} has {len(rivals)} plans"
-    answers = Counter(number for _, plan in run.plans for number in plan.incidents)
-    for number, times in answers.items():
-        if times > 1:
-            yield f"verdict {number} was answered by {times} plans"
+    yield from _each_root_is_answered_once(run)
+
+
+def _each_root_is_answered_once(run: Run) -> Iterator[str]:
+    """A further plan is only for roots that the last one left, and leaves fewer."""
+    left: dict[int, set[str]] = {}
+    for _, plan in run.plans:
+        closings = {each.incident: each for each in plan.closings}
+        for number in plan.incidents:
+            its = closings.get(number)
+            rest, acted_on = (set(its.rest), {*its.aside, *its.struck}) if its else (set(), set())
+            if number in left and not (rest < left[number] and acted_on <= left[number]):
+                yield f"a root of verdict {number} was answered again in epoch {plan.epoch}"
+            left[number] = rest
 
 
 def only_dependents_are_touched(run: Run) -> Iterator[str]:
