@@ -160,7 +160,7 @@ def completion(record: Record) -> Iterator[str]:
     if not record.of("finished"):
         yield "the job did not become whole and then stop"
     for note in record.of("post", "action"):
-        if note["status"] not in (0, 200, 409, 503):
+        if note["status"] not in (0, 200, 409, 425, 503):
             yield f"{note['path']} answered {note['status']}: {note['answer']}"
 
 

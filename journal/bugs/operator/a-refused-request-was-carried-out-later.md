@@ -14,4 +14,4 @@ A deadline on the question between a coordinator's processes was considered. It 
 
 **Cost.** Each refusal takes a round of the ledger and a slot. An id that was refused stays refused, so the simulator's operator now retries an eviction under a new one.
 
-**Left.** An empty ledger records no refusal, since that entry would begin a new ledger on disks that may be about to be restored.
+**An empty ledger** records no refusal, since that entry would begin a new ledger on disks that may be about to be restored. So at first a late copy could still follow its 409. Such a refusal now has status 425, which speaks only for its own try, and the client calls it final only if no earlier try is unanswered. Keeping refusals in memory until the ledger begins would only have narrowed the race. `tests/operator/test_empty_refusals.py` shows both halves.

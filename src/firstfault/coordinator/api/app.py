@@ -13,7 +13,7 @@ from fastapi.staticfiles import StaticFiles
 
 from firstfault.attribution.verdict import Verdict, to_json
 from firstfault.coordinator.api import metrics
-from firstfault.coordinator.api.errors import Misdirected, NotFound, TooMany
+from firstfault.coordinator.api.errors import Misdirected, NotFound, TooEarly, TooMany
 from firstfault.coordinator.api.guard import Guard, is_stale, mark_stale
 from firstfault.coordinator.api.schema import Schemas, body, reply
 from firstfault.coordinator.api.service import READ_PATIENCE_S, Service
@@ -38,6 +38,7 @@ _STATUS_CODES: dict[type[Exception], int] = {
     Refused: 409,
     Misdirected: 421,
     ForeignCursor: 421,
+    TooEarly: 425,
     TooMany: 429,
     NoQuorum: 503,
 }

@@ -14,7 +14,7 @@ import uuid
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import lru_cache
-from http.client import UNAUTHORIZED
+from http.client import TOO_EARLY, UNAUTHORIZED
 from math import inf
 from pathlib import Path
 from typing import Any, TypeVar
@@ -238,7 +238,8 @@ class Client:
         last_try_s = time.monotonic() + READ_TIMEOUT_S if self.stale else inf
         for endpoint in endpoints:
             answer = exchange(endpoint, self._trust, path, self._headers, ACT_TIMEOUT_S, body)
-            if answer.usable:
+            may_be_waiting = any(not 0 < each.code < 500 for each in answers)
+            if answer.usable and not (answer.code == TOO_EARLY and may_be_waiting):
                 done = self._decode(_body(answer), kind)
                 self.stale = False
                 return done

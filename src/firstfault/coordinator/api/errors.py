@@ -17,5 +17,9 @@ class Misdirected(Exception):
     """Only another coordinator can answer it."""
 
 
+class TooEarly(Exception):
+    """It is refused, but an empty ledger cannot record that, so another try may yet succeed."""
+
+
 class TooMany(Exception):
     """A stated limit is reached, until time frees some of it."""

@@ -22,7 +22,7 @@ from firstfault.config.cluster import CoordinatorTable
 from firstfault.config.job import JobFile
 from firstfault.config.loading import validate
 from firstfault.coordinator.api import posting
-from firstfault.coordinator.api.errors import Misdirected, TooMany
+from firstfault.coordinator.api.errors import Misdirected, TooEarly, TooMany
 from firstfault.coordinator.api.page_file import PageFile
 from firstfault.coordinator.api.reports import Reports, bundle_in
 from firstfault.coordinator.api.snapshots import HistorySnapshots
@@ -226,7 +226,10 @@ class Service:
             await self._be_current()
         request_id = f"{verb}/{action.request_id or uuid.uuid4().hex}"
         request, actor = _request(verb, action, self.state, self._in_file), action.actor or "api"
-        slot = await self._submit(request, request_id, actor)
+        try:
+            slot = await self._submit(request, request_id, actor)
+        except TooEarly as error:  # with no id of the caller's, there is no other try
+            raise error if action.request_id else Refused(str(error)) from None
         return Done(self.reports.history.rows[slot], self.reports.history.plans.get(slot))
 
     async def change_coordinators(self, change: Change) -> Done:
@@ -260,7 +263,7 @@ class Service:
     async def _settle(self, request_id: str, refusal: Refused) -> int:
         """Raises the refusal once it is recorded, unless another try has been recorded first."""
         if not self.state.slot:  # a first entry would begin a ledger, over disks yet to be restored
-            raise refusal
+            raise TooEarly(str(refusal))
         note = records.Note(refusals.TOPIC, f"{request_id.partition('/')[0]}: {refusal}")
         its_id = refusals.refusal_id(request_id)
         await self._reach(await self.local.request(note, its_id, "", REQUEST_TIMEOUT_S) + 1)
