@@ -49,6 +49,11 @@ def test_an_incident_sets_clock_order_beside_causal_order(http):
     assert {one["relation"] for one in sightings[1:]} <= {"chain", "waits"}
 
 
+def test_a_host_with_a_fatal_record_is_listed_though_the_job_does_not_know_it(http, ledger):
+    ledger.add(records.SetAside(observed={"earlier": "Xid 79"}))
+    until(lambda: "earlier" in [row["host"] for row in http.get("/v1/hosts").json()])
+
+
 def test_progress_follows_the_ledger(http, ledger):
     def reached():
         milestones = http.get("/v1/incidents/1").json()["milestones"]

@@ -124,7 +124,8 @@ class Reports:
 
     def hosts(self, listed: str = "") -> list[HostRow]:
         state = self.history.state
-        names = self.known(hostlist.expand(listed)) if listed else {**state.known, **state.aside}
+        everyone = {**state.known, **state.aside, **state.standings.noted}
+        names = self.known(hostlist.expand(listed)) if listed else everyone
         return list(hosts.rows(self.history, self.live, names))
 
     def logged(self, host: str, incident: int | None) -> tuple[Logged, ...]:
