@@ -54,7 +54,7 @@ def once(record: Record) -> Iterator[str]:
             yield f"one fatal record on {host} caused verdicts {numbers}"
     answers, left = collections.defaultdict(set), {}  # the roots that a plan left for a later one
     for entry in record.planned:
-        rests = {each["incident"]: each.get("rest", ()) for each in entry.plan["closings"]}
+        rests = {each["incident"]: each.get("rest", ()) for each in entry.closings}
         for number in filter(record.incidents.get, entry.plan["incidents"]):
             before, left[number] = left.get(number), rests.get(number, ())
             for fault in record.named_faults(record.incidents[number]):

@@ -19,11 +19,17 @@ _UPSETS = "Ruling", "SitOut", "Withdraw", "Leave", "Regroup", "SetAside"
 
 
 def closings(record: Record) -> Iterator[str]:
-    """Each incident closes once, except that a replaced one may later be confirmed."""
-    hows, closed_s = collections.defaultdict(list), {}
+    """Each incident closes once, except that a replaced one may later be confirmed.
+
+    A closing that leaves some roots does not close it. The last one is then about those alone.
+    """
+    hows, closed_s, left = collections.defaultdict(list), {}, {}
     for entry in record.entries:
         for closing in entry.closings:
-            hows[closing["incident"]].append(closing["how"])
+            if rest := closing.get("rest"):
+                left[closing["incident"]] = rest
+            else:
+                hows[closing["incident"]].append(closing["how"])
             closed_s[closing["incident"]] = entry.at_s
             if closing["struck"] and closing["how"] != "confirmed":
                 yield f"incident {closing['incident']} strikes a host without being confirmed"
@@ -33,13 +39,15 @@ def closings(record: Record) -> Iterator[str]:
         # An `End` closes what is still open, and a stall may have ended just before it.
         if not how and any(_ended_lately(record, ruling, e.at_s) for e in record.typed("End")):
             continue
+        roots = left.get(number)
+        faults = (f for f in record.named_faults(ruling) if not roots or f["target"] in roots)
         if len(how) != 1 and how != ["replaced", "confirmed"]:
             yield f"incident {number} closed as {how}" if how else f"incident {number} never closed"
         elif how != ["confirmed"] and all(each["rule"] == "fatal_record" for each in findings):
             yield f"incident {number} has a fatal record, and closed as {how}"
         elif how == ["resumed"] and (
-            number in planned
-            or not all(record.has_ended(f, closed_s[number]) for f in record.named_faults(ruling))
+            (number in planned and not roots)
+            or not all(record.has_ended(fault, closed_s[number]) for fault in faults)
         ):
             yield f"incident {number} closed as resumed, though its root never moved again"
 
