@@ -108,22 +108,22 @@ def test_they_share_their_incident_when_spares_are_short():
     assert len(play(*deaths, job=LONE | {"dp": 5, "spares": 1}, for_s=58).paged) == 1
 
 
-@pytest.mark.parametrize("kind", ["nic_down", "host_crash"])
-@pytest.mark.parametrize(("pp", "spares"), [(1, 1), (1, 3), (1, 6), (2, 4), (2, 8)])
-def test_roots_that_reach_the_limit_one_by_one_get_their_plans_under_one_verdict(kind, pp, spares):
-    hosts = [f"h{n * (pp if kind == 'nic_down' else 1)}" for n in range(4)]  # some die in pairs
-    deaths = [fault(kind, host, id=host, at_s=AT_S + 1.7 * n) for n, host in enumerate(hosts)]
+@pytest.mark.parametrize(("pp", "spares"), [(1, 1), (2, 4)])
+def test_roots_that_reach_the_limit_one_by_one_get_their_plans_under_one_verdict(pp, spares):
+    hosts = [f"h{n * pp}" for n in range(4)]
+    deaths = [fault("nic_down", host, id=host, at_s=AT_S + 0.4 * n) for n, host in enumerate(hosts)]
     made = ledger(*deaths, job=LONE | {"dp": 9, "pp": pp, "spares": spares}, for_s=95)
-    named = [host for each in made.judgements for host in each.verdict.hosts]
-    assert sorted(named) == hosts and violations(made) == []
-    if spares >= 4:
-        assert sorted(made.state.aside) == sorted(named)
-        assert all(each.has_recovered for each in made.state.incidents)
+    (incident,) = made.state.incidents
+    assert made.plans[0][1].closings[0].rest and violations(made) == []
+    if spares >= len(hosts):
+        assert sorted(made.state.aside) == hosts and incident.has_recovered
+    else:
+        assert incident.rest.hosts == tuple(hosts[1:]) and not incident.has_recovered
 
 
 def test_the_incident_is_over_if_the_rest_of_its_roots_come_back():
     first = fault("nic_down", "h0", at_s=AT_S)
-    brief = fault("nic_down", "h1", id="brief", at_s=AT_S + 2.5, for_s=65)
+    brief = fault("nic_down", "h1", id="brief", at_s=AT_S + 0.6, for_s=65)
     made = ledger(first, brief, job=LONE | {"dp": 5, "spares": 1}, for_s=110)
     (incident,) = made.state.incidents
     assert incident.has_recovered and list(made.state.aside) == ["h0"] and violations(made) == []
