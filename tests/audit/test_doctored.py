@@ -256,7 +256,7 @@ LIES = {
         d.record(4, "End"),
     ),
     "closings: closed as ['confirmed', 'confirmed']": lambda d: d.closes(*[sound.closing()] * 2),
-    "closings: 1 never closed": lambda d: d.closes(sound.closing() | {"rest": ["h1"]}),
+    "closings: incident 1 never closed": lambda d: d.closes(sound.closing() | {"rest": ["h1"]}),
     "closings: has a fatal record": lambda d: d.closes(sound.closing("replaced")),
     "closings: without being": lambda d: d.closes(sound.closing("replaced", struck=["h0"])),
     "closings: never moved": lambda d: (d.finding(rule="hang"), d.closes(sound.closing("resumed"))),
