@@ -8,7 +8,13 @@ from firstfault.coordinator.api import posting
 from firstfault.ledger.core import CannotRecover
 from firstfault.report.models import Posted
 from firstfault.wire.messages import Heartbeat, Orders
-from tests.ledger.test_coordinator_core import JOB, NAMES, Site
+from tests.ledger.test_coordinator_core import (
+    JOB,
+    NAMES,
+    Site,
+    fatal_record,
+    restored_without_two_restarts,
+)
 
 
 @pytest.mark.parametrize("emptied", ["c0", "c1"])
@@ -70,6 +76,44 @@ def test_a_post_convicts_only_in_the_ledger_that_it_was_made_in(posted_in):
     site.start("c2")
     site.run(5)
     assert ("Ruling" in site.records("c0")) == (posted_in == "the new ledger")
+
+
+def test_a_coordinator_that_returns_after_a_restore_convicts_no_host_that_was_released():
+    site = Site()
+    backup = list(site.logs["c0"]), list(site.batches["c0"])
+    fatal_record(site, 1)
+    site.call("c0", "request", records.Release(("h1",)), "release", "ana")
+    site.run(1)
+    del site.cores["c2"]
+    site.wipe("c1")
+    site.logs["c0"], site.batches["c0"] = backup
+    site.start("c0", "c1")
+    site.run(12)
+    site.call("c0", "recover", "ana", "r", absent_lost=True)
+    site.run(3)
+    site.call("c0", "request", records.Begin(JOB), "start", "ana")
+    site.run(1)
+    site.logs["c2"] = []  # it has moved its old ledger aside, and has kept its events
+    site.start("c2")
+    site.run(8)
+    state = site.cores["c2"].decider.state
+    assert state.renewals and state.running and not (state.incidents or state.aside)
+
+
+def test_but_a_record_that_is_posted_during_the_restore_counts():
+    site = restored_without_two_restarts()
+    site.run(3)
+    line, state = (
+        "NVRM: Xid (PCI:0000:3b:00): 79, GPU has fallen off the bus.",
+        site.cores["c0"].decider.state,
+    )
+    events = posting.events(
+        Posted(id="x", host="h1", lines=(line,)), 0, state.slot, site.now.wall_ns
+    )
+    site.call("c0", "post", "api", *posting.batches(events, state.ledger))
+    site.call("c1", "recover", "ana", "r")
+    site.run(3)
+    assert state.renewals and "h1" in state.aside
 
 
 def test_every_agent_is_told_of_a_recover():

@@ -81,9 +81,9 @@ class FatalRecords:
                 self._linked_at_s = now_s
             _keep_latest(self._noting, event)
 
-    def forget_after(self, slot: int) -> None:
+    def keep(self, is_kept: Callable[[Event], bool]) -> None:
         for events in (self._convicting, self._noting, self._of_links, self._covered):
-            for host in [host for host, event in events.items() if event.slot > slot]:
+            for host in [host for host, event in events.items() if not is_kept(event)]:
                 del events[host]
 
     def next_record(self, now: Now) -> records.SetAside | records.QueueDiagnosis | None:

@@ -233,7 +233,7 @@ class Client:
     def _send(
         self, path: str, request: msgspec.Struct, kind: type[_T], endpoints: list[Address]
     ) -> _T:
-        body, answers = msgspec.json.encode(request), []
+        body, answers = msgspec.json.encode(request), list[Answer]()
         # With no majority in sight, one wait for it is enough. A retired one refuses at once.
         last_try_s = time.monotonic() + READ_TIMEOUT_S if self.stale else inf
         for endpoint in endpoints:
