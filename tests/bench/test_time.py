@@ -10,7 +10,9 @@ from firstfault.sim.bench.spread import bucket, quantile_of_buckets
 from firstfault.sim.checker.run import Run
 from firstfault.sim.processes.recorder import Recorder
 from firstfault.sim.scenario import load
+from firstfault.sim.virtual import run as virtual
 from tests.harness.test_real_processes import SCENARIOS, firstfault, run
+from tests.virtual.scenes import fault, scene
 
 
 def test_merged_hosts_keep_their_own_times_and_merged_counts_add_up():
@@ -55,6 +57,23 @@ def test_every_host_is_timed_in_each_phase_of_a_recovery(tmp_path):
     shown = firstfault("bench", "time", scenario, out)
     assert shown.returncode == 0, shown.stderr
     assert "| Phase | gpu_fatal (1) |" in shown.stdout
+
+
+def test_an_error_on_every_rank_is_timed_from_the_error_and_through_repeated_steps():
+    scenario = scene(
+        {"id": "raise", "kind": "common_cause", "at_s": 2.1},
+        fault("gpu_fatal", "h3", at_s=10),
+        duration_s=14,
+    )
+    history = virtual.run(scenario)
+    for each in history.of(seen.Applied):
+        history.add(seen.Passed(each.at_s, "stepped", each.step, ("h0",), (0,)))
+    ran = Run(scenario, history)
+    error, _ = Timeline(ran).recoveries
+    first_s = {name: min(phase.finished_s.values()) for name, phase in error.phases.items()}
+    assert error.hit.at_s == history.of(seen.Struck)[0].at_s - ran.zero_s
+    assert 0 < first_s["verdict"] <= first_s["plan"] < first_s["step committed"]
+    assert first_s["rejoin"] == first_s["step committed"]
 
 
 def test_a_run_in_virtual_time_is_refused(tmp_path):

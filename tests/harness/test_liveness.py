@@ -104,6 +104,14 @@ def test_a_resize_that_is_never_granted_is_not_passed_in_silence():
     assert result.unchecked == ["ends, for 'resize': no such request was granted"]
 
 
+def test_nor_is_it_in_a_run_that_ends_too_soon_for_the_other_checks():
+    scenario = scene(fault("resize", replicas=3))
+    history = seen.History([*run(scene()), *run(scenario).of(seen.Fired)])
+    too_soon, refused = outcome.conclude(scenario, history).unchecked
+    assert too_soon.startswith("liveness, ends: the run ends")
+    assert refused == "ends, for 'resize': no such request was granted"
+
+
 def test_nor_is_a_job_that_may_wait_for_an_operator():
     scenario = scene(fault("gpu_fatal", "h3"), **LONG, policy={"max_restarts": 0})
     (gap,) = outcome.conclude(scenario, run(scenario)).unchecked

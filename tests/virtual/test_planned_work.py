@@ -196,6 +196,14 @@ def test_a_rollback_goes_back_and_no_later_restart_undoes_it(fails):
     assert sum(plan.scope == "full" for _, plan in ran.plans) == 1 + bool(fails)
 
 
+def test_a_rollback_reaches_a_checkpoint_from_before_a_full_restart():
+    restart = {"kind": "common_cause", "id": "raise", "at_s": 0.7 * CHECKPOINT_STEPS}
+    back = rollback(CHECKPOINT_STEPS) | {"at_s": 1.8 * CHECKPOINT_STEPS}
+    _, ran = played(restart, back, duration_s=1.8 * CHECKPOINT_STEPS + 10)
+    assert ran.plans[-1][1].is_rollback
+    assert first_steps(ran)[-1] == CHECKPOINT_STEPS + 1
+
+
 def test_a_rollback_to_a_step_with_no_checkpoint_restarts_nothing():
     outcome, _ = played(rollback(CHECKPOINT_STEPS + 1), duration_s=2 * CHECKPOINT_STEPS)
     assert not outcome.plans

@@ -9,6 +9,7 @@ import math
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterable
+from dataclasses import replace
 from functools import cached_property
 from typing import NamedTuple
 
@@ -16,6 +17,7 @@ from firstfault import records
 from firstfault.job.view import View
 from firstfault.sim import faults
 from firstfault.sim import history as seen
+from firstfault.sim.checker.deadline import struck_s
 from firstfault.sim.checker.run import Decision, Injected, Run, Step
 from firstfault.sim.checker.verdicts import served
 from firstfault.sim.physical.physics import Physics
@@ -47,10 +49,15 @@ class Timeline:
     def __init__(self, run: Run) -> None:
         self._run, self._costs = run, Workload(run.scenario).costs
         self._passed: dict[str, dict[int, Times]] = defaultdict(lambda: defaultdict(dict))
+        self._stepped: dict[int, list[tuple[str, float]]] = defaultdict(list)
         for passed in run.history.of(seen.Passed):
             times = self._passed[passed.what][passed.number]
             for host, after_ms in zip(passed.hosts, passed.after_ms, strict=True):
-                times.setdefault(host, passed.at_s - run.zero_s + after_ms / 1000)
+                at_s = passed.at_s - run.zero_s + after_ms / 1000
+                if passed.what == "stepped":
+                    self._stepped[passed.number].append((host, at_s))
+                else:
+                    times.setdefault(host, at_s)
         self._chosen: dict[int, list[seen.Chosen]] = defaultdict(list)
         for chosen in run.history.of(seen.Chosen):
             self._chosen[chosen.slot].append(chosen)
@@ -63,11 +70,23 @@ class Timeline:
     @cached_property
     def recoveries(self) -> list[Recovery]:
         """Of the faults that took a replica out, earliest first."""
-        hits = sorted(self._run.faults.values(), key=lambda hit: hit.at_s)
+        hits = sorted(map(self._felt, self._run.faults.values()), key=lambda hit: hit.at_s)
         return [found for hit in hits if (found := self._recovery(hit))]
 
-    def stepped(self, step: int) -> Times:
-        return self._passed["stepped"][step]
+    def stepped(self, step: Step) -> Times:
+        """A full restart repeats numbers, so a time belongs to the nearest step of its number."""
+        alike = [each.at_s for each in self._run.steps if each.step == step.step]
+        return {
+            host: at_s
+            for host, at_s in reversed(self._stepped[step.step])
+            if min(alike, key=lambda each_s: abs(each_s - at_s)) == step.at_s
+        }
+
+    def _felt(self, hit: Injected) -> Injected:
+        """A job-wide cause strikes at the next step, and is timed from then."""
+        if isinstance(hit.fault, faults.CommonCause):
+            return replace(hit, at_s=struck_s(self._run, hit, hit.fault.mode))
+        return hit
 
     def _recovery(self, hit: Injected) -> Recovery | None:
         run, timing, costs = self._run, self._run.scenario.timing, self._costs
@@ -76,7 +95,7 @@ class Timeline:
             pair for pair in zip(run.decisions, views, strict=False) if pair[0].at_s > hit.at_s
         ]
         away = served(run, later[0][0].before, hit.targets) if later else set()
-        drop = next((pair for pair in later if not all(map(pair[1].trains, away))), None)
+        drop = next((pair for pair in later if _takes_out(pair[0].before, pair[1], away)), None)
         if drop is None:
             return None
         made, view = drop
@@ -96,7 +115,7 @@ class Timeline:
             "sit-out": (self._learned(made), known_s),
             "view delivered": (self._first_from("told", view), known_s),
             "regroup": (self._first_from("formed", view), known_s + costs.form_s),
-            "step committed": (self.stepped(step.step), committed_s),
+            "step committed": (self.stepped(step), committed_s),
             "storm acknowledged": (self._stormed(hit), STORM_S),
         }
         found |= {name: (times, known_s + more_s) for name, times, more_s in self._swap(hit, away)}
@@ -111,10 +130,7 @@ class Timeline:
         run, timing = self._run, self._run.scenario.timing
         for made in run.decisions:
             ruling = made.record
-            names_it = isinstance(ruling, records.Ruling) and set(ruling.verdict.hosts) & {
-                *hit.targets
-            }
-            if made.at_s > hit.at_s and names_it:
+            if made.at_s > hit.at_s and isinstance(ruling, records.Ruling) and _names(ruling, hit):
                 yield "verdict", self._learned(made), 0.0
                 break
         for made, plan in run.plans:
@@ -129,7 +145,7 @@ class Timeline:
                 back = (
                     s for s in run.steps if s.view > made.before.number and away <= {*s.members}
                 )
-                stepped = next((self.stepped(step.step) for step in back), {})
+                stepped = next((self.stepped(step) for step in back), {})
                 rejoined = {host: stepped[host] for host in started.keys() & stepped.keys()}
                 yield "rejoin", rejoined, timing.resync_s + timing.step_s
                 break
@@ -173,3 +189,13 @@ class Timeline:
             return {}
         wall_ns = entry.wall_ns - Physics(run.scenario).wall_offset_ns(entry.by)
         return {entry.by: dial.at_s - run.zero_s + (wall_ns - dial.wall_ns) / 1e9}
+
+
+def _names(ruling: records.Ruling, hit: Injected) -> bool:
+    if isinstance(hit.fault, faults.CommonCause):
+        return not ruling.verdict.hosts
+    return not set(ruling.verdict.hosts).isdisjoint(hit.targets)
+
+
+def _takes_out(before: View, after: View, replicas: set[int]) -> bool:
+    return not all(map(after.trains, replicas)) or bool(replicas and after.lineage > before.lineage)

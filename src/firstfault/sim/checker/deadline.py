@@ -113,7 +113,7 @@ def _overtaken_s(run: Run, hit: Injected) -> float:
             if ended and made.at_s > hit.at_s - ORDER_S:
                 return made.at_s
         elif isinstance(hit.fault, faults.CommonCause) and hit.fault.mode == "raise":
-            if plan.scope == "full" and hit.at_s < made.at_s < _struck_s(run, hit, "raise"):
+            if plan.scope == "full" and hit.at_s < made.at_s < struck_s(run, hit, "raise"):
                 return made.at_s  # it does not outlive that
         elif made.at_s > hit.at_s and not struck(run, hit, made.at_s):
             return made.at_s
@@ -189,7 +189,7 @@ def _began_s(run: Run, hit: Injected, by_s: float) -> float:
         latest_s = max([hit.at_s + longest_pass_s(run.scenario), *freed_s])
         return min(max(hit.at_s, _last_move_s(run, hit, by_s)), latest_s)
     if isinstance(hit.fault, faults.CommonCause):  # it strikes a step that no rank has begun
-        return min(_struck_s(run, hit, hit.fault.mode), by_s)
+        return min(struck_s(run, hit, hit.fault.mode), by_s)
     if isinstance(hit.fault, faults.PathBlackhole):  # it may be idle until the gradient sum
         whole = (s for s in run.steps if s.at_s <= by_s and len(s.members) == run.job.dp)
         last_s = max((step.at_s for step in whole), default=hit.at_s)
@@ -199,7 +199,7 @@ def _began_s(run: Run, hit: Injected, by_s: float) -> float:
     return hit.at_s
 
 
-def _struck_s(run: Run, hit: Injected, mode: str) -> float:
+def struck_s(run: Run, hit: Injected, mode: str) -> float:
     """When the first rank raised this job-wide error, or blocked on this storage."""
     times_s = (each.at_s - run.zero_s for each in run.history.of(Struck) if each.mode == mode)
     return next((at_s for at_s in times_s if at_s >= hit.at_s), math.inf)

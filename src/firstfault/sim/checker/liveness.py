@@ -75,11 +75,10 @@ def replicas_train_at_the_end(run: Run) -> Iterator[str]:
 
 def gaps(run: Run) -> Iterator[str]:
     """What these checks leave out in this run, and why."""
+    waiting = f"replicas {sorted(_excused(run))} may be waiting for a host, an agent or an operator"
     if why := why_unsettled(run):
         yield f"liveness, ends: {why}"
-        return
-    waiting = f"replicas {sorted(_excused(run))} may be waiting for a host, an agent or an operator"
-    if not _can_train(run):
+    elif not _can_train(run):
         yield f"liveness, ends: {waiting}"
     elif _excused(run) and any(isinstance(hit.fault, _REQUESTS) for hit in run.faults.values()):
         yield f"ends: {waiting}"

@@ -4,6 +4,7 @@ It is a shell of the same driver as a real rank. The trainer is its training thr
 background thread does all that concerns other replicas. Every message passes the driver's fence.
 """
 
+from heapq import nlargest
 from math import inf
 from signal import SIGABRT, SIGKILL, SIGSEGV
 from typing import Literal
@@ -15,7 +16,7 @@ from firstfault.evidence.positions import RankState
 from firstfault.job.channels import label
 from firstfault.job.spec import Job
 from firstfault.job.view import View
-from firstfault.rank.checkpoints import Learn, Reply
+from firstfault.rank.checkpoints import Learn, Load, Reply
 from firstfault.rank.driver.effects import Fenced
 from firstfault.rank.driver.messages import News
 from firstfault.rank.fence import Sender
@@ -28,10 +29,8 @@ from firstfault.sim.rank.effects import Effect, Post, StepPhase
 from firstfault.sim.rank.messages import Chunk, Message, Reset, own_groups
 from firstfault.sim.rank.process import Process
 from firstfault.sim.rank.trainer import Trainer
-from firstfault.sim.rank.unchanged import watched_progress
+from firstfault.sim.rank.unchanged import KEPT, listed, watched_progress
 from firstfault.sim.rank.workload import Workload
-
-KEPT = 5  # as a real job keeps by default
 
 Crash = Literal["device", "oom_kill", "segfault", "exception"]
 _CRASHES: dict[Crash, tuple[int, str]] = {
@@ -62,7 +61,7 @@ class Rank:
         if workload.checks_numbers:
             self._process.checks = Checks(self._process.topology, self.sender)
         self._device = Device(self._process, workload.costs.traffic_s)
-        self._kept: tuple[int, ...] = ()  # the steps that it has seen saved, as their writer
+        self._kept: set[int] = set()  # the steps that it has found saved, or seen saved
         self._background = Background(self._process, workload)
         self._trainer = Trainer(self._process, self._device, workload)
         self._work = self._trainer.run()
@@ -147,9 +146,9 @@ class Rank:
         )  # fmt: skip
         progress = self._driver.progress(own)
         if (saved := progress.checkpoint) and self._driver.writes_checkpoints:
-            if saved.lineage == self._driver.view.lineage and saved.step not in self._kept[:1]:
-                self._kept = saved.step, *self._kept[: KEPT - 1]
-            progress = replace(progress, kept=self._kept)
+            if saved.lineage == self._driver.view.lineage:
+                self._kept.add(saved.step)
+            progress = replace(progress, kept=tuple(nlargest(KEPT, self._kept)))
         if process.checks and process.checks.is_on_trial:
             progress = replace(progress, trained=False)
         if progress.awaits and process.is_parked and not background.is_long_wait:
@@ -177,6 +176,8 @@ class Rank:
         return self._learn(view, now, told_host=self._process.host)
 
     def on_stored(self, reply: Reply, now: Now) -> list[Effect]:
+        if not (isinstance(reply.request, Load) or reply.error):
+            self._kept = listed(reply)
         if isinstance(reply.request, Learn):
             return []
         self._trainer.take(reply)
