@@ -2,7 +2,6 @@
 
 import pytest
 
-from firstfault.evidence.events import Event
 from firstfault.report.alibis import Tally
 from tests.attribution.scene import Scene
 
@@ -18,5 +17,5 @@ def test_a_host_that_logged_first_and_shows_no_wait_is_not_cleared():
 @pytest.mark.parametrize(("role", "cleared"), [("symptom", {"h1"}), ("hardware", set())])
 def test_a_follow_up_clears_no_host_with_an_error_of_its_own(role, cleared):
     tally = Tally()
-    tally.add(Event("h1", 0, "urgent", 1, 1, 0, 0, 0, 0, role, "any", ""))
+    tally.add("h1", role)
     assert {each.host for each in tally.cleared("h1", ["h2"])} == cleared

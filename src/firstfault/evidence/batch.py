@@ -6,14 +6,29 @@ from collections.abc import Sequence
 
 import msgspec
 import zstandard
-from msgspec import Struct
+from msgspec import Raw, Struct
 
 from firstfault.evidence.events import Event, Lane
 
 MAX_UNPACKED_BYTES = 16 << 20
 MAX_SEQ = 1 << 62
 
+
+class _Stamp(Struct, array_like=True, gc=False):
+    """An `Event` as far as its time. The rest is passed over."""
+
+    host: Raw
+    incarnation: Raw
+    lane: Raw
+    seq: Raw
+    order: Raw
+    hlc: Raw
+    wall_ns: int
+    epoch: int
+
+
 _decoder = msgspec.msgpack.Decoder(list[Event])
+_stamp_decoder = msgspec.msgpack.Decoder(list[_Stamp])
 
 
 class _Zstd(threading.local):
@@ -74,6 +89,16 @@ def unseal(batch: Batch) -> list[Event]:
     ):
         raise BadBatch(f"batch {batch.first} from {batch.host}: events do not match the header")
     return events
+
+
+def wall_times_ns(batch: Batch) -> list[int]:
+    """Of its events, for less than `unseal` takes. Empty unless each is of the batch's epoch."""
+    try:
+        stamps = _stamp_decoder.decode(unpack(batch.payload, MAX_UNPACKED_BYTES))
+    except (ValueError, RecursionError, msgspec.DecodeError):
+        return []
+    times_ns = [stamp.wall_ns for stamp in stamps if stamp.epoch == batch.epoch]
+    return times_ns if len(times_ns) == len(stamps) == batch.count else []
 
 
 def pack(data: bytes) -> bytes:

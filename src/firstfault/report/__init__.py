@@ -7,5 +7,6 @@ status, hosts, incidents     the answers
 alarms, diagnoses            what needs an operator, and what tests have shown
 costs, goodput               what faults cost
 host_errors, spans, alibis   why a host logged errors
+storms                       how many errors an incident explains
 ordering, trace              an incident's evidence, laid out in time
 """

@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Collection
 
 from firstfault.attribution.verdict import Cleared
-from firstfault.evidence.events import SYMPTOM_ROLES, Event
+from firstfault.evidence.events import SYMPTOM_ROLES
 from firstfault.report import words
 
 MAX_TIED = 3  # that get a line each
@@ -17,8 +17,8 @@ class Tally:
     def __init__(self) -> None:
         self._by_host: dict[str, Counter[str]] = defaultdict(Counter)  # by role
 
-    def add(self, event: Event) -> None:
-        self._by_host[event.host][event.role] += 1
+    def add(self, host: str, role: str, count: int = 1) -> None:
+        self._by_host[host][role] += count
 
     def cleared(self, earliest: str, named: Collection[str]) -> tuple[Cleared, ...]:
         """None of the hosts that the verdict has `named` is."""

@@ -4,6 +4,7 @@ Bundles are not kept, and are read again when asked for. Whatever there is one o
 or incident is packed once it is old. A read that goes through every incident uses their briefs.
 """
 
+import math
 from collections import Counter
 from collections.abc import Iterable
 from math import inf
@@ -64,12 +65,16 @@ class Course(Struct):
 
     def spans(self, event: Event) -> bool:
         """Whether it was logged in this incident's epoch, while the trouble lasted for its host."""
-        at_ns = self.clocks.at_ns(event)
-        is_swapped = self.planned_wall_ns and at_ns >= self.planned_wall_ns - spans.SKEW_NS
-        if not (self.stopped_ranks or is_swapped or event.host in self.roots):
-            return False
-        is_later = self.over_ns is not None and at_ns > self.over_ns + spans.SKEW_NS
-        return event.epoch == self.arose_in and at_ns >= self.began_ns and not is_later
+        from_ns, to_ns = self.lasted_ns(event.host)
+        return event.epoch == self.arose_in and from_ns <= self.clocks.at_ns(event) <= to_ns
+
+    def lasted_ns(self, host: str) -> tuple[float, float]:
+        """From when until when the trouble lasted for that host."""
+        to_ns = math.inf if self.over_ns is None else self.over_ns + spans.SKEW_NS
+        if self.stopped_ranks or host in self.roots:
+            return self.began_ns, to_ns
+        swapped_ns = self.planned_wall_ns - spans.SKEW_NS if self.planned_wall_ns else math.inf
+        return max(self.began_ns, swapped_ns), to_ns
 
     def replicas_on(self, hosts: Iterable[str]) -> set[int]:
         places = self.view.places(self.topology.job)

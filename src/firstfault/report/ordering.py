@@ -4,16 +4,20 @@ A fatal record gets its verdict before most hosts have logged anything, so the b
 show one host. Errors that were stored later are set beside it, and marked as such.
 """
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from firstfault.attribution.bundle import Bundle
 from firstfault.attribution.verdict import Cleared, Verdict
+from firstfault.evidence.batch import Batch
 from firstfault.evidence.events import ERROR_ROLES, SYMPTOM_ROLES, Event
 from firstfault.report.alibis import Tally
 from firstfault.report.history import Course
 from firstfault.report.models import Ordering, Relation, Sighting
 from firstfault.report.trace import events_of
 from firstfault.store.reader import EvidenceReader, Query
+from firstfault.store.reader import events_of as stored_in
 
 EARLIEST_SHOWN = 5
 MAX_SHOWN = 14
@@ -41,16 +45,27 @@ class Search:
     def _belongs(self, event: Event) -> bool:
         return event.role in ERROR_ROLES and self._course.spans(event)
 
+    def _take(self, events: Iterable[Event]) -> None:
+        for event in events:
+            if event.host in self._unseen and event.role in SYMPTOM_ROLES and self._belongs(event):
+                self._unseen.remove(event.host)
+                self._errors.append(event)
+
+    def offer(self, batch: Batch) -> None:
+        """For a caller that reads the whole storm itself, in place of `advance`."""
+        if batch.host in self._unseen:
+            self._take(stored_in(batch))
+
+    def earliest_so_far(self) -> str:
+        return earliest(_ordering(self._verdict, self._errors, self._pinned, False))
+
     def advance(self, reader: EvidenceReader, is_followed_up: bool) -> Ordering:
         more = False
         if self._unseen:
             query = Query(hosts=tuple(self._unseen), roles=SYMPTOM_ROLES, epoch=self._epoch)
             page = reader.page(query, self._cursor, PAGE_EVENTS)
             self._cursor, more = page.cursor, page.more
-            for event in page.events:
-                if event.host in self._unseen and self._belongs(event):
-                    self._unseen.remove(event.host)
-                    self._errors.append(event)
+            self._take(page.events)
         found = _ordering(self._verdict, self._errors, self._pinned, more and bool(self._unseen))
         return found if is_followed_up else replace(found, cleared=self._cleared(reader, found))
 
@@ -61,7 +76,7 @@ class Search:
         self._tallied_to = page.cursor
         for event in page.events:
             if event.host in self._placed and self._belongs(event):
-                self._tally.add(event)
+                self._tally.add(event.host, event.role)
         return self._tally.cleared(earliest(found), self._verdict.hosts)
 
 

@@ -55,6 +55,11 @@ class Clocks(Struct, frozen=True):
         ahead_s = reading.ahead_s if reading else self.ahead_s.get(event.host, 0.0)
         return event.wall_ns - int(ahead_s * 1e9)
 
+    def ahead_between_ns(self, host: str) -> tuple[int, int]:
+        """The least and the most that `at_ns` takes off the time of one of its agent's events."""
+        each_s = [self.ahead_s.get(host, 0.0), *(r.ahead_s for r in self.readings.get(host, ()))]
+        return int(min(each_s) * 1e9), int(max(each_s) * 1e9)
+
 
 def extended(known: Readings, later: Readings) -> Readings:
     return {host: _joined(known.get(host, each), each, 0) for host, each in later.items()}

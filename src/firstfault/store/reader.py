@@ -14,7 +14,6 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
-from itertools import chain
 from pathlib import Path
 from typing import NamedTuple
 
@@ -211,6 +210,19 @@ class EvidenceReader:
             places[folder] = place
         return Page(search.events, self._spell(places), False)
 
+    def covered(self, query: Query) -> Iterator[Batch]:
+        """Every batch whose header allows a match, in the order of `page`."""
+        hosts = _host_bits(query.hosts)
+        for folder in self._folders(query.lane):
+            for number in segment_numbers(self._data / folder):
+                summary = self._summaries.get((folder, number)) or _Summary()
+                sealed, counted = summary.sealed, summary.offset  # see `page`
+                start = counted if summary.rules_out(query, hosts) else 0
+                if sealed and start:
+                    continue
+                for record in self._records(folder, number, start):
+                    yield from filter(query.covers, decode_group(record.body))
+
     def tally(self, query: Query) -> tuple[dict[str, Counter[str]], Event | None]:
         """Each host's matching events by "role/kind", and the first of them all.
 
@@ -218,11 +230,8 @@ class EvidenceReader:
         """
         self._counted()
         found: dict[str, Counter[str]] = defaultdict(Counter)
-        first, hosts = None, _host_bits(query.hosts)
-        summaries = sorted(self._summaries.copy().items())
-        keys = (key for key, summary in summaries if not summary.rules_out(query, hosts))
-        groups = (decode_group(record.body) for key in keys for record in self._records(*key, 0))
-        for batch in filter(query.covers, chain.from_iterable(groups)):
+        first = None
+        for batch in self.covered(query):
             found[batch.host].update(batch.kinds)
             first = first or batch
         unwanted = {

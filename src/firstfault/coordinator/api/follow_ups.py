@@ -22,7 +22,7 @@ from firstfault.evidence.events import ERROR_ROLES, LAST_POSITIONS, SYMPTOM_ROLE
 from firstfault.incident import Incident
 from firstfault.job.topology import Topology
 from firstfault.records import FollowUp
-from firstfault.report import ordering, spans
+from firstfault.report import ordering, spans, storms
 from firstfault.report.alibis import Tally
 from firstfault.report.history import Course
 from firstfault.store.reader import EvidenceReader, Query
@@ -62,35 +62,28 @@ async def _record(service: Service, incident: Incident, age_s: float) -> None:
         and reports.quorum.has_quorum
         and (reports.quorum.proposer == reports.quorum.name or age_s > LEFT_UNDONE_S)
     ):
-        data, earliest = await service.bundle(incident.number), await _earliest(service, incident)
+        data = await service.bundle(incident.number)
         course = reports.history.courses[incident.number - 1]
-        found = await asyncio.to_thread(compose, incident, course, data, earliest, reports.reader)
+        found = await asyncio.to_thread(compose, incident, course, data, reports.reader)
         await service.local.request(found, f"follow-up/{incident.number}", "", REQUEST_TIMEOUT_S)
 
 
-async def _earliest(service: Service, incident: Incident) -> str:
-    while (found := await service.ordering(incident.number)).more:
-        pass
-    return ordering.earliest(found)
-
-
-def compose(
-    incident: Incident, course: Course, data: bytes, earliest: str, reader: EvidenceReader
-) -> FollowUp:
+def compose(incident: Incident, course: Course, data: bytes, reader: EvidenceReader) -> FollowUp:
     """It reads the disk."""
     verdict, bundle = incident.verdict, bundles.decode(data)
     placed = course.view.places(bundle.job)
-    tally = Tally()
+    tally, search = Tally(), ordering.Search(verdict, bundle, course)
     explained, rest, hosts = Counter[str](), Counter[str](), set()
-    for event in spans.stored(reader, Query(roles=ERROR_ROLES, epoch=course.arose_in)):
-        kind, during = f"{event.role}/{event.kind}", course.spans(event)
-        follows = event.host in verdict.hosts or (
-            event.host in placed and event.role in SYMPTOM_ROLES
-        )
-        (explained if during and follows else rest)[kind] += 1
-        hosts.add(event.host)
-        if during and event.host in placed:
-            tally.add(event)
+    for batch, during, kinds in storms.errors(reader, course):
+        hosts.add(host := batch.host)
+        for kind, count in kinds.items():
+            role = kind.partition("/")[0]
+            follows = host in verdict.hosts or (host in placed and role in SYMPTOM_ROLES)
+            (explained if during and follows else rest)[kind] += count
+            if during and host in placed:
+                tally.add(host, role, count)
+        if during:
+            search.offer(batch)
     waits, evidence = _waits(verdict, bundle, reader)
     return FollowUp(
         incident.number,
@@ -99,7 +92,7 @@ def compose(
         len(hosts),
         dict(explained.most_common()),
         dict(rest.most_common()),
-        tally.cleared(earliest, verdict.hosts),
+        tally.cleared(search.earliest_so_far(), verdict.hosts),
     )
 
 
