@@ -200,6 +200,15 @@ class Run:
         """Hosts whose real machine failed, outside the scenario."""
         return {host for outside in self.history.of(seen.Disturbed) for host in outside.hosts}
 
+    @cached_property
+    def admitted_s(self) -> dict[int, list[float]]:
+        """When each replica was let in again."""
+        times_s = defaultdict(list)
+        for made in self.decisions:
+            for replica in made.record.replicas if isinstance(made.record, records.Admit) else ():
+                times_s[replica].append(made.at_s)
+        return dict(times_s)
+
     def starved(self, by_s: float) -> dict[int, tuple[float, float]]:
         """For each replica, the start and end of the starvation that had begun and ends last."""
         return {
@@ -249,8 +258,12 @@ class Run:
         for lineage, restore in sorted(restores.items()):
             if restore is None:
                 states[lineage, 0] = model.initial_states(self.job)
-            elif (restore.lineage, restore.step) in states:
-                states[lineage, restore.step] = states[restore.lineage, restore.step]
+            else:
+                owner = restore.lineage  # a rollback may name a step that led to that lineage
+                while (origin := restores.get(owner)) and restore.step < origin.step:
+                    owner = origin.lineage
+                if (owner, restore.step) in states:
+                    states[lineage, restore.step] = states[owner, restore.step]
             steps = sorted((s.step, s.batches) for s in self.steps if s.lineage == lineage)
             if steps and not self.job.elastic and (resumed := steps[0][0] - 1) in reached:
                 # An unchanged script resumes from a checkpoint of its own, which no record names.

@@ -266,9 +266,13 @@ def stops_its_hosts(run: Run, hit: Injected) -> bool:
 
 
 def _recovered(run: Run, replica: int, stop: _Stop, by_s: float) -> bool:
-    """Whether the replica has been restarted, or has trained again, since the stop ended."""
+    """Whether the replica has been restarted or admitted, or has trained, since the stop ended."""
     since_s = stop.until_s
     if any(since_s < made.at_s < by_s and replica in plan.replicas for made, plan in run.plans):
         return True
+    if stop.needs_restart:
+        return False
+    if any(since_s + ORDER_S < at_s < by_s for at_s in run.admitted_s.get(replica, ())):
+        return True
     trained = (s for s in run.steps if since_s < s.at_s < by_s and replica in s.members)
-    return any(islice(trained, STEPS_TO_SHOW_RECOVERY - 1, None)) and not stop.needs_restart
+    return any(islice(trained, STEPS_TO_SHOW_RECOVERY - 1, None))
