@@ -10,3 +10,265 @@ Each question was written down before its run.
 1. Does the main job pass the mended checker, and where does its time go after the fixes of 0.4.0's bugs?
 2. With forty faults at once and twice the machines for hosts, how much of the 38 s was the coordinator's?
 3. When every rank raises, at 24,576 and at 131,072 ranks, what takes the time now that a look is linear? Is a dark pod named?
+
+## Before the speed work
+
+Each scenario ran once on `a460b0eb`, with TLS, five coordinators of 8 cores, and 8 packs each of ranks and of agents on a machine. The machines are virtual, 2 ms apart,
+and their traffic goes through tunnels on their own cores. Processors differ by up to a factor of two. In all but the main job, py-spy sampled one coordinator and one machine of hosts.
+The checker said "ok" to all four, no sound host was named, and none of 57 million acknowledged events was lost. **Three of them still showed bugs.**
+
+### The main job: 24,576 ranks, on 12 machines
+
+**Faults, in seconds**
+
+| Fault | Into its step | Named | Back | Replica-steps dropped | Lost | Lateness taken off that | Lost in steps with a new view | Limit |
+|---|---|---|---|---|---|---|---|---|
+| gpu | 2.8 | 0.12 | 58.00 | 5 | 0.86 | 0.00 | 0.39 | 0.12 |
+| host | 5.9 | 3.50 | 104.71 | 10 | 0.78 | 0.00 | 0.17 | 0.12 |
+| hang | 9.1 | 10.56 | 104.84 | 10 | 4.13 | 0.00 | 3.62 | 1.17 |
+
+**Seconds until half, 90% and all had finished (and the limit)**
+
+| Phase | gpu_fatal (1) | host_crash (1) | gpu_hang (1) |
+|---|---|---|---|
+| symptom | 0.24, 0.40, 0.70 (0.00) | 1.30, 1.40, 1.57 (0.00) | 2.52, 2.64, 3.12 (0.00) |
+| detection | 0.07, 0.07, 0.07 (0.00) | 1.18, 1.18, 1.18 (0.00) | 2.38, 2.38, 2.38 (1.00) |
+| sit-out | 0.13, 0.18, 0.18 (0.00) | 1.21, 1.22, 1.22 (0.00) | 2.42, 2.44, 2.44 (1.00) |
+| view delivered | 0.25, 0.49, 0.84 (0.00) | 1.35, 1.49, 1.69 (0.00) | 2.58, 2.79, 3.62 (1.00) |
+| regroup | 1.24, 1.41, 1.47 (0.70) | 2.20, 2.25, 2.32 (0.70) | 3.45, 3.80, 3.91 (1.70) |
+| step committed | 7.40, 7.43, 7.47 (7.21) | 4.19, 4.22, 4.26 (4.09) | 4.43, 4.47, 4.57 (1.94) |
+| verdict | 0.13, 0.18, 0.18 (0.00) | 3.60, 3.60, 3.60 (0.00) | 10.56, 10.60, 10.60 (1.00) |
+| plan | 0.13, 0.18, 0.18 (0.00) | 50.90, 50.91, 50.91 (0.00) | 50.55, 50.59, 50.59 (1.00) |
+| storm acknowledged | 60.38, 60.69, 60.91 (60.00) | 61.49, 61.81, 62.02 (60.00) | 62.67, 63.01, 63.21 (60.00) |
+| restart | 0.12, 0.14, 0.15 (0.00) | 50.90, 50.93, 50.94 (0.00) | 50.54, 50.56, 50.56 (1.00) |
+| rejoin | 58.02, 58.04, 58.06 (50.00) | 104.72, 104.72, 104.73 (50.00) | 104.86, 104.87, 104.87 (51.00) |
+
+**Single requests, in ms**
+
+|  | Count | Typical | Slowest 1% | Worst |
+|---|---|---|---|---|
+| An urgent batch is acknowledged | 636 | 23 | 152 | 256 |
+| A bulk batch is acknowledged | 818,078 | 76 | 256 | 724 |
+| The simulator wakes a rank late by | 1,475,255 | 2 | 16 | 304 |
+| The simulator wakes an agent late by | 3,315,544 | 1 | 16 | 1,218 |
+| A packed rank begins a step late by, and makes up | 122,480 | 256 | 431 | 609 |
+| A step with no new view | 31 | 10,044 | 10,172 | 10,172 |
+
+**What ranks did in a step, in seconds**
+
+|  | No new view | gpu_fatal | host_crash | gpu_hang |
+|---|---|---|---|---|
+| Computing | 8.947 | 8.612 | 9.082 | 8.905 |
+| Sending gradients | 0.205 | 0.199 | 0.222 | 0.419 |
+| Waiting for its own replica | 0.665 | 1.062 | 0.529 | 0.680 |
+| Waiting for twins' gradients | 0.087 | 0.091 | 0.086 | 0.187 |
+| Forming a group | 0.000 | 0.000 | 0.000 | 0.246 |
+| Waiting for the vote | 0.154 | 0.159 | 0.136 | 2.314 |
+| Other waits | 0.000 | 0.000 | 0.000 | 0.747 |
+
+**What machines did until 90% had stepped (and at other times)**
+
+| Machines of | Computing | In the kernel, mostly sending | Waiting for the disk | Stolen | Idle |
+|---|---|---|---|---|---|
+| Hosts | 26.6% (17.6%) | 11.2% (9.0%) | 0.1% (0.0%) | 6.1% (5.1%) | 56.0% (68.3%) |
+| Coordinators | 14.9% (10.8%) | 15.7% (13.9%) | 0.5% (0.3%) | 5.2% (5.3%) | 63.8% (69.7%) |
+
+**Cores that each machine's processes used**
+
+| Role | In faults | At other times | Most | Queued for a core, in faults | CPU s |
+|---|---|---|---|---|---|
+| agents | 1.64 | 1.09 | 3.04 | 0.58 | 5,366 |
+| decider | 0.28 | 0.17 | 0.85 | 0.02 | 342 |
+| each of 4 fronts | 0.10 | 0.09 | 0.22 | 0.01 | 178 |
+| each of 4 gateways | 0.12 | 0.08 | 0.28 | 0.03 | 171 |
+| API | 0.02 | 0.05 | 1.02 | 0.00 | 90 |
+| ranks | 0.74 | 0.45 | 2.58 | 0.33 | 2,243 |
+
+**The last tenth of the hosts**
+
+| Phase | On the slowest tenth of the machines | Their machines' slowness | Their machines were busy (all were) | Of the loud hosts, among them |
+|---|---|---|---|---|
+| symptom | 28% | 1.15 | 70% (66%) | 4% |
+| view delivered | 37% | 1.21 | 70% (59%) | 4% |
+| regroup | 30% | 1.15 | 64% (51%) | 8% |
+| step committed | 30% | 1.17 | 58% (49%) | 8% |
+| storm acknowledged | 17% | 1.09 | 32% (31%) | 25% |
+| restart | 17% | 1.13 | 61% (52%) | 0% |
+| rejoin | 17% | 1.11 | 44% (38%) | 0% |
+
+One fault at a time is near its limit, and the machines mostly wait. What is left is a hang late in a step, and the 50 s before a plan.
+
+### Forty faults at once: 24,576 ranks, on 24 machines
+
+Dead hosts and ports were named after 7.0 to 11.4 s and hangs after 11.7 to 14.7 s, and the survivors lost 22.9 s. On half the machines, 0.4.0 had 39, 49 and 38 s.
+
+**Seconds until half, 90% and all had finished (and the limit)**
+
+| Phase | gpu_fatal (10) | host_crash (10) | nic_down (10) | gpu_hang (10) |
+|---|---|---|---|---|
+| symptom | 0.17, 0.25, 2.19 (0.00) | 0.09, 0.23, 1.30 (0.00) | 0.10, 0.20, 2.14 (0.00) | 0.08, 0.20, 1.18 (0.00) |
+| detection | 0.25, 0.25, 2.08 (0.00) | 4.10, 4.10, 4.67 (0.00) | 0.87, 0.87, 2.91 (0.00) | 4.14, 4.14, 9.71 (1.00) |
+| sit-out | 0.44, 0.49, 2.50 (0.00) | 4.23, 4.32, 4.87 (0.00) | 0.97, 1.02, 3.15 (0.00) | 4.25, 4.33, 9.96 (1.00) |
+| view delivered | 0.45, 0.75, 3.55 (0.00) | 4.25, 4.39, 7.11 (0.00) | 1.00, 1.31, 4.77 (0.00) | 4.28, 4.55, 10.22 (1.00) |
+| regroup | 7.76, 7.81, 11.95 (0.70) | 8.03, 8.08, 11.91 (0.70) | 9.17, 9.23, 11.52 (0.70) | 9.35, 9.40, 11.30 (1.70) |
+| step committed | 14.71, 14.74, 17.91 (4.10) | 14.99, 15.01, 17.87 (4.38) | 16.13, 16.16, 17.48 (5.52) | 15.76, 15.79, 17.26 (5.15) |
+| verdict | 0.51, 0.55, 2.50 (0.00) | 8.64, 8.80, 11.64 (0.00) | 9.79, 9.94, 11.25 (0.00) | 12.59, 13.14, 15.20 (1.00) |
+| plan | 0.51, 0.55, 2.50 (0.00) | 54.94, 55.21, 58.05 (0.00) | 53.34, 53.91, 55.19 (0.00) | 51.56, 51.74, 55.54 (1.00) |
+| storm acknowledged | 60.29, 60.61, 60.82 (60.00) | - | - | - |
+| restart | 0.45, 0.64, 3.30 (0.00) | 54.60, 54.64, 57.53 (0.00) | 53.11, 53.12, 54.58 (0.00) | 51.34, 51.37, 55.02 (1.00) |
+| rejoin | 38.96, 38.97, 42.18 (30.00) | 97.13, 97.17, 100.04 (30.00) | 87.24, 87.37, 88.69 (30.00) | 87.63, 87.70, 97.53 (31.00) |
+
+**Single requests, in ms**
+
+|  | Count | Typical | Slowest 1% | Worst |
+|---|---|---|---|---|
+| An urgent batch is acknowledged | 24,498 | 609 | 2,435 | 4,096 |
+| A bulk batch is acknowledged | 343,877 | 76 | 1,024 | 8,192 |
+| The simulator wakes a rank late by | 918,940 | 2 | 19 | 431 |
+| The simulator wakes an agent late by | 2,320,869 | 1 | 128 | 4,871 |
+| A packed rank begins a step late by, and makes up | 58,688 | 181 | 609 | 724 |
+| A step with no new view | 13 | 10,047 | 11,917 | 11,917 |
+
+**What ranks did in a step, in seconds**
+
+|  | No new view | gpu_fatal | host_crash | nic_down | gpu_hang |
+|---|---|---|---|---|---|
+| Computing | 9.307 | 13.982 | 13.982 | 13.982 | 13.982 |
+| Sending gradients | 0.199 | 0.214 | 0.214 | 0.214 | 0.214 |
+| Waiting for its own replica | 0.531 | 3.418 | 3.418 | 3.418 | 3.418 |
+| Waiting for twins' gradients | 0.072 | 0.698 | 0.698 | 0.698 | 0.698 |
+| Forming a group | 0.000 | 0.000 | 0.000 | 0.000 | 0.000 |
+| Waiting for the vote | 0.151 | 0.351 | 0.351 | 0.351 | 0.351 |
+| Other waits | 0.000 | 2.129 | 2.129 | 2.129 | 2.129 |
+
+**What machines did until 90% had stepped (and at other times)**
+
+| Machines of | Computing | In the kernel, mostly sending | Waiting for the disk | Stolen | Idle |
+|---|---|---|---|---|---|
+| Hosts | 35.6% (10.7%) | 16.0% (7.6%) | 0.4% (0.0%) | 6.4% (5.8%) | 41.6% (75.8%) |
+| Coordinators | 30.6% (13.7%) | 22.4% (14.8%) | 0.5% (0.2%) | 5.2% (5.0%) | 41.2% (66.3%) |
+
+**Cores that each machine's processes used**
+
+| Role | In faults | At other times | Most | Queued for a core, in faults | CPU s |
+|---|---|---|---|---|---|
+| agents | 1.78 | 0.65 | 3.38 | 1.73 | 3,961 |
+| decider | 0.91 | 0.49 | 1.07 | 0.04 | 579 |
+| each of 4 fronts | 0.18 | 0.11 | 0.32 | 0.05 | 123 |
+| each of 4 gateways | 0.15 | 0.05 | 0.26 | 0.09 | 64 |
+| API | 0.14 | 0.09 | 1.02 | 0.01 | 100 |
+| ranks | 1.50 | 0.31 | 3.35 | 1.06 | 2,198 |
+
+**The last tenth of the hosts**
+
+| Phase | On the slowest tenth of the machines | Their machines' slowness | Their machines were busy (all were) | Of the loud hosts, among them |
+|---|---|---|---|---|
+| symptom | 20% | 1.10 | 81% (78%) | 10% |
+| view delivered | 57% | 1.23 | 85% (70%) | 11% |
+| regroup | 31% | 1.12 | 48% (45%) | 2% |
+| step committed | 26% | 1.11 | 37% (33%) | 38% |
+| storm acknowledged | 13% | 1.05 | 38% (37%) | 62% |
+| restart | 47% | 1.18 | 61% (54%) | 0% |
+| rejoin | 18% | 1.07 | 36% (36%) | 0% |
+
+**The deciding process was full, and the hosts' machines were not.** But much of the loss was the ranks' own: that step had 14 s of computing, and 3.4 s of waiting within each replica.
+All twenty dead hosts and ports came in one verdict, so the first waited for the last. **Thirteen hosts were named a second time,** when plans came for some of a verdict's hosts.
+
+### Every rank raises, at 24,576 ranks (`whole-job`, 12 machines)
+
+The verdict came 0.3 s after the error, and the plan 15 s after it. Urgent batches waited 4.1 s, or 11.6 s at the slowest 1%. The shrink ended in 2.5 s.
+**The rollback never happened, and nothing said so,** which was [the simulator's bug](bugs/simulator/a-simulated-rollback-knew-only-its-own-lineage.md).
+After a shrink under a global batch, steps are longer by design, and *lost* counts that. So read this scenario's two later losses in the steps with a new view: 5.5 and 6.3 s.
+
+### 131,072 ranks, on 60 machines (`largest-outages`)
+
+The raise was [timed wrongly](bugs/simulator/an-error-on-every-rank-was-timed-wrongly.md), and is left out of these tables.
+
+**Faults, in seconds**
+
+| Fault | Into its step | Named | Back | Replica-steps dropped | Lost | Lateness taken off that | Lost in steps with a new view | Limit |
+|---|---|---|---|---|---|---|---|---|
+| gpu | 3.8 | 0.84 | 41.34 | 0 | 4.83 | 0.21 | 4.84 | 0.33 |
+| host | 0.7 | 3.85 | 84.98 | 0 | 5.43 | 0.47 | 5.20 | 0.33 |
+| pod | 3.9 | - | - | 60 | 6.56 | 0.05 | 6.54 | 0.33 |
+| hang | 2.2 | 21.40 | - | 471 | 39.29 | 0.47 | 37.74 | 0.33 |
+
+**Seconds until half, 90% and all had finished (and the limit)**
+
+| Phase | gpu_fatal (1) | host_crash (1) | switch_down (1) | gpu_hang (1) |
+|---|---|---|---|---|
+| symptom | 0.63, 0.81, 1.29 (0.00) | 1.36, 1.53, 2.14 (0.00) | 1.26, 1.45, 2.58 (0.00) | 5.44, 5.61, 6.18 (0.00) |
+| detection | 0.23, 0.23, 0.23 (0.00) | 1.06, 1.06, 1.06 (0.00) | 0.87, 0.87, 0.87 (0.00) | 5.13, 5.13, 5.13 (1.00) |
+| sit-out | 1.24, 1.97, 1.97 (0.00) | 1.35, 1.67, 1.67 (0.00) | 1.24, 1.41, 1.41 (0.00) | 5.94, 6.13, 6.13 (1.00) |
+| view delivered | 0.68, 0.92, 1.68 (0.00) | 1.42, 1.64, 2.13 (0.00) | 1.29, 1.90, 49.75 (0.00) | 5.47, 5.74, 6.47 (1.00) |
+| regroup | 1.90, 2.03, 2.18 (0.70) | 2.53, 2.83, 2.97 (0.70) | 3.99, 4.54, 144.44 (0.70) | 6.61, 6.93, 7.17 (1.70) |
+| step committed | 9.78, 9.84, 9.92 (6.43) | 12.87, 12.93, 13.05 (9.47) | 12.82, 12.89, 13.37 (6.33) | 12.53, 12.59, 12.72 (8.00) |
+| verdict | 1.24, 1.97, 1.97 (0.00) | 3.98, 4.23, 4.23 (0.00) | - | 22.76, 24.78, 24.78 (1.00) |
+| plan | 1.24, 1.97, 1.97 (0.00) | 51.48, 51.91, 51.91 (0.00) | - | - |
+| storm acknowledged | 63.84, 66.05, 68.75 (60.00) | - | 64.78, 66.76, 70.56 (60.00) | - |
+| restart | 0.49, 0.50, 0.51 (0.00) | 51.26, 51.26, 51.27 (0.00) | - | - |
+| rejoin | 41.35, 41.45, 41.47 (30.00) | 85.00, 85.05, 85.16 (30.00) | - | - |
+
+**Single requests, in ms**
+
+|  | Count | Typical | Slowest 1% | Worst |
+|---|---|---|---|---|
+| An urgent batch is acknowledged | 263,592 | 38,968 | 155,872 | 220,436 |
+| A bulk batch is acknowledged | 1,277,300 | 1,218 | 16,384 | 92,682 |
+| The simulator wakes a rank late by | 7,472,814 | 2 | 91 | 1,722 |
+| The simulator wakes an agent late by | 21,688,615 | 1 | 152 | 4,096 |
+| A packed rank begins a step late by, and makes up | 450,320 | 431 | 861 | 861 |
+| A step with no new view | 12 | 10,069 | 10,881 | 10,881 |
+
+**What ranks did in a step, in seconds**
+
+|  | No new view | gpu_fatal | host_crash | switch_down | gpu_hang |
+|---|---|---|---|---|---|
+| Computing | 8.891 | 8.903 | 8.807 | 10.904 | 9.346 |
+| Sending gradients | 0.183 | 0.167 | 0.139 | 0.138 | 0.157 |
+| Waiting for its own replica | 0.674 | 0.753 | 0.687 | 2.828 | 1.005 |
+| Waiting for twins' gradients | 0.192 | 3.274 | 3.373 | 1.941 | 3.390 |
+| Forming a group | 0.000 | 0.000 | 0.000 | 0.000 | 0.000 |
+| Waiting for the vote | 0.268 | 0.220 | 0.372 | 0.521 | 0.533 |
+| Other waits | 0.000 | 0.184 | 0.161 | 0.310 | 0.215 |
+
+**What machines did until 90% had stepped (and at other times)**
+
+| Machines of | Computing | In the kernel, mostly sending | Waiting for the disk | Stolen | Idle |
+|---|---|---|---|---|---|
+| Hosts | 28.9% (20.7%) | 10.4% (9.2%) | 0.1% (0.1%) | 5.2% (4.8%) | 55.3% (65.2%) |
+| Coordinators | 47.1% (49.3%) | 31.8% (29.9%) | 0.3% (0.2%) | 4.8% (5.5%) | 15.9% (15.1%) |
+
+**Cores that each machine's processes used**
+
+| Role | In faults | At other times | Most | Queued for a core, in faults | CPU s |
+|---|---|---|---|---|---|
+| agents | 1.54 | 1.18 | 6.08 | 0.68 | 35,543 |
+| decider | 0.72 | 0.73 | 1.06 | 0.24 | 1,741 |
+| each of 4 fronts | 0.49 | 0.54 | 1.00 | 0.23 | 1,283 |
+| each of 4 gateways | 0.24 | 0.17 | 0.89 | 0.31 | 436 |
+| API | 0.20 | 0.47 | 1.01 | 0.02 | 1,039 |
+| ranks | 1.03 | 0.65 | 5.40 | 0.40 | 20,375 |
+
+**The last tenth of the hosts**
+
+| Phase | On the slowest tenth of the machines | Their machines' slowness | Their machines were busy (all were) | Of the loud hosts, among them |
+|---|---|---|---|---|
+| symptom | 24% | 1.11 | 70% (62%) | 7% |
+| view delivered | 33% | 1.16 | 53% (42%) | 9% |
+| regroup | 16% | 1.06 | 42% (37%) | 7% |
+| step committed | 21% | 1.10 | 56% (47%) | 8% |
+| storm acknowledged | 13% | 1.06 | 35% (34%) | 26% |
+| restart | 25% | 1.11 | 47% (42%) | 0% |
+| rejoin | 25% | 1.14 | 75% (45%) | 0% |
+
+**The coordinators' machines were nearly full before anything failed.** In a calm, each front took 0.4 to 0.9 of a core, and the slowest machine had 0.8 of its 8 cores idle. Then:
+
+- A pod of 1,024 hosts was dark for 35 s, with no verdict. A hang in that time was named after 21 s.
+- **After the pod had returned, its replicas were sat out 16 more times,** always by the two busiest coordinators, as "silent on both networks". Steps took 15 s. The checker
+  took each for the pod's doing, since those replicas had not trained twice in between. It now excuses a sit-out only until the replica is admitted.
+- **When every rank raised, the verdict took 3.3 s, and no plan came in 146 s.** The deciders heard of the deaths replica by replica. They admitted 13 replicas that were still healing, and asked them for a save
+  eight times. The checker's allowance for such a save is what let that pass.
+- [Following up the first verdict](counting-a-storm.md) took minutes of a core on every coordinator.
+
+So machines were busy, and the work is to give the coordinator less to do for each heartbeat, each exit and each view. Under a global batch it is to change how ranks take over a lost share.
