@@ -272,3 +272,8 @@ The raise was [timed wrongly](bugs/simulator/an-error-on-every-rank-was-timed-wr
 - [Following up the first verdict](counting-a-storm.md) took minutes of a core on every coordinator.
 
 So machines were busy, and the work is to give the coordinator less to do for each heartbeat, each exit and each view. Under a global batch it is to change how ranks take over a lost share.
+
+## The second questions
+
+4. With a keeper for the urgent lane, one record for a host's deaths, rounds of orders and spare places in a pipeline, what do the same runs show?
+5. Does the keeper lose nothing through lost disks and a loss of power, under storms of ten times the size (`coordinator-outages`)?
