@@ -42,6 +42,7 @@ class _Stop:
     at_s: float
     until_s: float
     needs_restart: bool = False  # the ranks that a rebooted host starts are no agent's
+    is_slow: bool = False  # a slow shadow is admitted on trial, to sit out again
 
 
 def needless_sit_outs(run: Run) -> list[tuple[Decision, int]]:
@@ -59,7 +60,9 @@ def starved_sit_outs(run: Run) -> Iterator[tuple[Decision, int]]:
         if isinstance(made.record, records.SitOut):
             starved = run.starved(made.at_s)
             for replica in filter(starved.__contains__, made.record.replicas):
-                if not _recovered(run, replica, _Stop({replica}, *starved[replica]), made.at_s):
+                if not _recovered(
+                    run, replica, _Stop({replica}, *starved[replica], is_slow=True), made.at_s
+                ):
                     yield made, replica
 
 
@@ -194,12 +197,14 @@ def _stops(run: Run, made: Decision) -> Iterator[_Stop]:
                 if isinstance(hit.fault, faults.GpuFatal):  # its record may come after it is lifted
                     until_s = max(until_s, made.at_s)
                 replicas = served(run, made.before, hit.targets)
-                yield _Stop(replicas, hit.at_s, until_s, isinstance(hit.fault, faults.HostCrash))
+                is_dead = isinstance(hit.fault, faults.HostCrash)
+                is_slow = isinstance(hit.fault, faults.Straggler)
+                yield _Stop(replicas, hit.at_s, until_s, is_dead, is_slow)
             elif isinstance(hit.fault, faults.Straggler) and isinstance(
                 made.record, records.SitOut
             ):
                 slow = served(run, made.before, hit.targets) & _shadows(run, made)
-                yield _Stop(slow, hit.at_s, hit.until_s)
+                yield _Stop(slow, hit.at_s, hit.until_s, is_slow=True)
         elif isinstance(hit.fault, faults.CommonCause) and hit.fault.mode == "raise":
             # Every rank that reaches its step raises, until the job is restarted in full.
             full_s = (each.at_s for each, plan in run.plans if plan.scope == "full")
@@ -225,7 +230,7 @@ def _stops(run: Run, made: Decision) -> Iterator[_Stop]:
     yield _Stop(served(run, made.before, tuple(run.disturbed)), -math.inf, math.inf)
     # A replica that has recovered from the one that ends last has recovered from the others.
     for replica, (at_s, until_s) in run.starved(made.at_s).items():
-        yield _Stop({replica}, at_s, until_s)
+        yield _Stop({replica}, at_s, until_s, is_slow=True)
 
 
 def _shadows(run: Run, made: Decision) -> set[int]:
@@ -272,7 +277,8 @@ def _recovered(run: Run, replica: int, stop: _Stop, by_s: float) -> bool:
         return True
     if stop.needs_restart:
         return False
-    if any(since_s + ORDER_S < at_s < by_s for at_s in run.admitted_s.get(replica, ())):
+    admitted_s = () if stop.is_slow else run.admitted_s.get(replica, ())
+    if any(since_s + ORDER_S < at_s < by_s for at_s in admitted_s):
         return True
     trained = (s for s in run.steps if since_s < s.at_s < by_s and replica in s.members)
     return any(islice(trained, STEPS_TO_SHOW_RECOVERY - 1, None))
