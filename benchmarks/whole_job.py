@@ -5,6 +5,7 @@
 | Event | What happens |
 |---|---|
 | `raise`, `kill` | Every rank raises one error, or is killed by a signal |
+| `cuda`, `cuda-xid` | All die of a CUDA error, or all but one host, which has a fatal record |
 | `raise-third`, `raise-one` | Those of a third of the replicas do, or of one host |
 | `raise-unlike` | Every host raises in words of its own |
 | `raise-xid`, `raise-oom` | All raise, but one host has a fatal record, or runs out of memory |
@@ -71,6 +72,7 @@ DEATHS = {
     "unlike": ("software", "exception", TEXT, "exception", "KeyError: "),
     "kill": ("software", "killed", "was killed by signal 9", "killed", "signal 9"),
     "oom": ("software", "oom_kill", "Out of memory: Killed process 90177", "killed", "oom_kill"),
+    "cuda": ("hardware", "cuda_error", "CUDA error: unspecified launch failure", "device", ""),
     "xid": ("hardware", "xid", "Xid 79", "device", ""),
 }
 LINKS_PER_DRIVER = 8500
@@ -145,8 +147,8 @@ class Raising(Crowd):
         if death == "unlike":
             signature += name.translate(str.maketrans("0123456789", "abcdefghij"))
         exits_s = [n * how.exits_s / (RANKS - 1) for n in range(RANKS)]
-        if death == "xid":
-            gathered = [(0.0, ())]
+        if cause == "device":
+            gathered = [(0.0, () if death == "xid" else (first,))]
         elif how.each_rank:
             gathered = [(at_s, (first + n,)) for n, at_s in enumerate(exits_s)]
         else:
@@ -409,7 +411,7 @@ def wait_for(found, limit_s):
 
 def _deaths(job, event: str) -> dict[str, str]:
     """By host."""
-    if not event.startswith(("raise", "kill")):
+    if not event.startswith(("raise", "kill", "cuda")):
         return {}
     death, _, variant = event.partition("-")
     some = {"third": job.hosts[: job.dp // 3 * STAGES], "one": job.hosts[21:22]}

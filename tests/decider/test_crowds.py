@@ -127,11 +127,12 @@ def test_a_record_of_hardware_passes_the_deaths_that_fill_a_front():
     assert [host for host, _ in backlog.take(2).messages] == ["h2", "h0"]
 
 
-def test_an_unlike_death_takes_its_turn_with_the_crowd_that_fills_a_front():
+@pytest.mark.parametrize("role", ["software", "hardware"])
+def test_an_unlike_fault_takes_its_turn_with_the_crowd_that_fills_a_front(role):
     backlog = Backlog()
     for n in range(100):
-        backlog.add(f"h{n}", fault(f"h{n}"), pressing=True)
-    backlog.add("odd", replace(fault("odd"), kinds={"software/oom_kill": 1}), pressing=True)
+        backlog.add(f"h{n}", fault(f"h{n}", role), pressing=True)
+    backlog.add("odd", replace(fault("odd"), kinds={f"{role}/unlike": 1}), pressing=True)
     assert [host for host, _ in backlog.take(3).messages] == ["h0", "odd", "h1"]
 
 
@@ -168,6 +169,7 @@ class Crowded(Site):
 DEATHS = {
     "one error": lambda host: ("exception", ERROR),
     "a signal": lambda host: ("killed", "signal 9"),
+    "their devices' errors": lambda host: ("device", ""),
     "words of their own": lambda host: ("exception", f"KeyError: {host}"),
 }
 
@@ -179,7 +181,7 @@ def test_a_bundle_holds_no_more_records_as_the_job_grows_and_its_verdict_counts_
         site = Crowded.training(hosts=hosts)
         for host in site.job.hosts:
             site.die(host, *DEATHS[death](host))
-        site.wait(1)
+        site.wait(2)
         (ruling,) = site.of(records.Ruling)
         bundle = bundles.decode(ruling.bundle)
         assert (ruling.verdict.hosts, site.scopes) == ((), ["full"])
@@ -241,3 +243,12 @@ def test_a_restart_waits_for_a_rank_that_is_still_exiting_though_its_record_is_l
     site._decider.on_batch(seal([replace(event, snapshot=shot)]), site._now())
     site.wait(1)
     assert "still exiting" in site.waiting_for and not site.scopes
+
+
+def test_replicas_that_die_in_a_crowd_sit_out_together_once_it_is_over():
+    site = Crowded.training(hosts=600)
+    for first in range(0, 400, 40):
+        raises(site, *site.job.hosts[first : first + 40])
+        site.wait(0.2)
+    site.wait(0.5)
+    assert [len(each.replicas) for each in site.of(records.SitOut)] == [20, 180]

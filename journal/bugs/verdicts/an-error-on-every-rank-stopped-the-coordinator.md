@@ -30,8 +30,8 @@ coordinator 30 s behind on heartbeats would then name a crash 30 s late, though 
 | 8,192: verdict; full plan | None in 78 and 104 s | 14 and 16 s; 21 and 23 s |
 | 3,072: CPU of the deciding process | Over 68 s | 7.3 s |
 
-**What is left.** The targets are 3 and 5 s. The profile is now flat: 45% is looks, each linear in the deaths, 19% reading, and 13% the ledger's
-5.5 MB record. An agent still sends one batch for each rank, and the bundle holds them all.
+**What was left** is in [An error on every rank](../../an-error-on-every-rank.md). The targets are 3 and 5 s, and the profile was flat: 45% was looks, each linear in the deaths, 19% reading, and 13% the ledger's
+5.5 MB record. An agent still sent one batch for each rank, and the bundle held them all.
 
 **Cost.** A coordinator with a suspended front names no crash until that front wakes. Its peers do.
 
