@@ -15,6 +15,7 @@ from firstfault.integrations.kubernetes.policy import GONE, Ask, Delete, Patch, 
 from firstfault.integrations.kubernetes.settings import Settings
 from firstfault.pool.hosts import Hosts
 from firstfault.report.models import Against, HostRow, Status
+from tests.open_bugs import open_bug
 
 NOW = datetime(2027, 1, 1, tzinfo=UTC)
 CORDONED = "Kubernetes: its node is cordoned"
@@ -310,7 +311,13 @@ def test_but_a_spares_pod_does_not_and_nothing_stops_a_job_that_is_only_watched(
     (world := World(elastic=False)).pod("s0", left_s=599)
     assert world.changes() == ["evict s0"]
     (world := World(observe_only=True)).pod("h1", left_s=1)
-    assert world.changes() == [] and world.picture.may_leave("h1")
+    assert not world.picture.is_interrupted and world.picture.may_leave("h1")
+
+
+@open_bug("no request tells of a deletion without acting on the job")
+def test_the_coordinators_hear_of_a_deletion_in_a_job_that_is_only_watched():
+    (world := World(observe_only=True)).pod("h1", left_s=599)
+    assert any(isinstance(each, Ask) for each in policy.changes(world.picture))
 
 
 def test_a_job_stops_before_the_grace_of_a_pod_ends_whose_eviction_is_refused():

@@ -7,6 +7,7 @@ from firstfault import records
 from firstfault.sim.checker.checks import violations
 from firstfault.sim.checker.run import Run
 from firstfault.sim.virtual.run import run
+from tests.open_bugs import open_bug
 from tests.policy import real_timings
 from tests.recovery.test_planner import Cluster, verdict
 from tests.virtual.scenes import fault, scene
@@ -119,6 +120,24 @@ def test_roots_that_reach_the_limit_one_by_one_get_their_plans_under_one_verdict
         assert sorted(made.state.aside) == hosts and incident.has_recovered
     else:
         assert incident.rest.hosts == tuple(hosts[1:]) and not incident.has_recovered
+
+
+@pytest.mark.parametrize(("after_s", "spares"), [(20, 5), (58, 1)])
+def test_a_fatal_record_on_one_root_has_no_other_named_again(after_s, spares):
+    deaths = [fault("nic_down", host, id=host, at_s=AT_S) for host in ("h0", "h1", "h2")]
+    record = fault("gpu_fatal", "h1", at_s=AT_S + after_s)
+    made = ledger(*deaths, record, job=LONE | {"dp": 9, "spares": spares}, for_s=80)
+    assert [each.verdict.hosts for each in made.judgements] == [("h0", "h1", "h2"), ("h1",)]
+    assert violations(made) == []
+    assert all(each.has_recovered for each in made.state.incidents) == (spares > 2)
+
+
+@open_bug("the record puts their switch in doubt, and only a new verdict can say so")
+def test_nor_are_those_under_a_switch_that_was_named():
+    deaths = [fault("nic_down", host, id=host, at_s=AT_S) for host in ("h0", "h1", "h2")]
+    record = fault("gpu_fatal", "h1", at_s=AT_S + 20)
+    made = ledger(*deaths, record, job=LONE | {"dp": 9, "hosts_per_rack": 3}, for_s=30)
+    assert [each.verdict.hosts for each in made.judgements] == [("h0", "h1", "h2"), ("h1",)]
 
 
 def test_the_incident_is_over_if_the_rest_of_its_roots_come_back():

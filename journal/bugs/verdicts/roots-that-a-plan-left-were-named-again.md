@@ -16,4 +16,4 @@
 
 **Test.** Three in `tests/virtual/test_lasting_roots.py`, seen to fail without the fix. The simulator's new check `once` fails a second verdict on a host that stayed away. Its `epochs` check, and the audit's `once`, had allowed a verdict one plan. They now allow each root one, and a further plan only for roots that the last one left.
 
-**What is left.** If a later verdict refines a provisional one, as for a fatal record on one of its hosts, the others are named again.
+**The same mistake elsewhere.** A later verdict on one of those hosts, as for its fatal record, also closed the incident for all. That closing now has a `rest` too, with `test_a_fatal_record_on_one_root_has_no_other_named_again`. The others are still named again if the first verdict named their switch, which the record puts in doubt, or if they hang.
