@@ -3,7 +3,7 @@
     python -m benchmarks.coordinator_cost FOLDER --hosts 16384
 
 The hosts are `light_hosts`, over TLS, with the agent's own outboxes. Each logs its ranks' metrics
-once a step. Then each tells of every rank's death in a batch of its own, all in one second.
+once a step. Then each tells of its ranks' deaths in so many `--batches`, all in one second.
 """
 
 import argparse
@@ -11,11 +11,13 @@ import asyncio
 import gc
 import time
 from collections import deque
-from contextlib import ExitStack
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from multiprocessing.connection import Connection
 from pathlib import Path
 
+import numpy as np
 from msgspec.structs import replace
 
 from benchmarks import crowded_cluster
@@ -77,13 +79,13 @@ class Driver:
                 self.waits_s.append(time.monotonic() - sent_at_s)
         self.effects.clear()
 
-    def prepare(self, now_s: float) -> list[Batch]:
+    def prepare(self, count: int, now_s: float) -> list[Batch]:
         """Sealed beforehand, since this one process stands for thousands."""
         batches = []
         for name in (each for each in self.names if self.crowd.hosts[each].place is not None):
             (event,), host = unseal(self.crowd.report(name, now_s)), self.crowd.hosts[name]
             event = replace(event, role="software", kind="exception", text=ERROR)
-            for n in range(RANKS):
+            for n in range(count):
                 rank, seq = host.place * RANKS + n, event.seq + n
                 batches.append(
                     seal(
@@ -94,7 +96,7 @@ class Driver:
                         ]
                     )
                 )
-            host.reported += RANKS - 1
+            host.reported += count - 1
         return batches
 
     async def log(self) -> None:
@@ -134,8 +136,8 @@ async def drive(job: Job, names: tuple[str, ...], config: Config, control: Conne
     control.send(None)
     while True:
         match control.poll() and control.recv():
-            case "prepare":
-                batches = driver.prepare(time.monotonic())
+            case ("prepare", count):
+                batches = driver.prepare(count, time.monotonic())
                 control.send(None)
             case "raise":
                 now_s, gap_s = time.monotonic(), RAISE_S / len(batches)
@@ -150,43 +152,42 @@ async def drive(job: Job, names: tuple[str, ...], config: Config, control: Conne
         await asyncio.sleep(SLOT_S)
 
 
-def calm(watch: Watch, fronts: int, for_s: float) -> float:
+@contextmanager
+def costs(watch: Watch, fronts: int, title: str, per_s: bool) -> Iterator[None]:
     processes = watch.cluster.processes("c0")
     roles = ["deciding", *["fronts"] * fronts, *["gateways"] * fronts, "keeper"]
-    roles = [*roles[: len(processes) - 1], "API"]  # 0.4.0 has no keeper
+    roles = np.array([*roles[: len(processes) - 1], "API"])  # 0.4.0 has no keeper
 
-    def used() -> list[tuple[float, ...]]:
-        return [(*each.cpu_times()[:2], each.num_ctx_switches().voluntary) for each in processes]
+    def used() -> np.ndarray:
+        return np.array([(*p.cpu_times()[:2], p.num_ctx_switches().voluntary) for p in processes])
 
-    before = used()
-    time.sleep(for_s)
-    sums = dict.fromkeys(roles, (0.0, 0.0, 0.0))
-    for role, earlier, later in zip(roles, before, used(), strict=True):
-        sums[role] = tuple(
-            s + (b - a) / for_s for s, a, b in zip(sums[role], earlier, later, strict=True)
-        )
-    for role, (user, kernel, wakes) in sums.items():
-        print(f"{role}: {user:.3f} core, {kernel:.3f} in the kernel, {wakes:,.0f} wakes a second")
-    return sum(user + kernel for user, kernel, _ in sums.values())
+    began_s, before = time.monotonic(), used()
+    yield
+    spent = (used() - before) / (time.monotonic() - began_s if per_s else 1)
+    for role in dict.fromkeys(roles):
+        user, kernel, wakes = spent[roles == role].sum(axis=0)
+        print(f"  {role}: {user:.3f}, and {kernel:.3f} in the kernel; {wakes:,.0f} wakes")
+    print(f"{title}: {spent[:, :2].sum():.3f} {'cores' if per_s else 's of CPU'}", flush=True)
 
 
-def every_rank_raises(watch: Watch) -> list[float]:
-    def ask(word: str) -> list:
+def every_rank_raises(watch: Watch, fronts: int, batches: int) -> list[float]:
+    def ask(word: object) -> list:
         for driver in watch.drivers:
             driver.send(word)
         return [driver.recv() for driver in watch.drivers]
 
-    ask("prepare")
+    ask(("prepare", batches))
     time.sleep(3.0)  # the hosts were silent meanwhile
-    for driver in watch.drivers:
-        driver.send("raise")
-    until_s = time.monotonic() + PATIENCE_S
-    while any(left for left, _ in ask("waits")) and time.monotonic() < until_s:
-        time.sleep(1.0)
+    with costs(watch, fronts, "until all are acknowledged", per_s=False):
+        for driver in watch.drivers:
+            driver.send("raise")
+        until_s = time.monotonic() + PATIENCE_S
+        while any(left for left, _ in ask("waits")) and time.monotonic() < until_s:
+            time.sleep(0.2)
     return sorted(wait_s for _, waits_s in ask("give up") for wait_s in waits_s)
 
 
-def main(folder: Path, hosts: int, fronts: int, calm_s: float, raises: bool) -> None:
+def main(folder: Path, hosts: int, fronts: int, calm_s: float, batches: int) -> None:
     allow_many_files()
     crowded_cluster.NICENESS, crowded_cluster.drive = 0, drive
     with ExitStack() as stack:
@@ -198,9 +199,10 @@ def main(folder: Path, hosts: int, fronts: int, calm_s: float, raises: bool) -> 
 
         watch.wait_for("the start", trains)
         time.sleep(3.0)
-        print(f"calm: {calm(watch, fronts, calm_s):.3f} cores", flush=True)
-        if raises:
-            waits_s = every_rank_raises(watch)
+        with costs(watch, fronts, "calm", per_s=True):
+            time.sleep(calm_s)
+        if batches:
+            waits_s = every_rank_raises(watch, fronts, batches)
             half_s, slowest_s = (waits_s[int(share * len(waits_s))] for share in (0.5, 0.99))
             print(f"{len(waits_s):,} acks: typical {half_s:.3f} s, slowest 1% {slowest_s:.3f} s")
     if watch.problems:
@@ -213,5 +215,5 @@ if __name__ == "__main__":
     parser.add_argument("--hosts", type=int, default=16_384)
     parser.add_argument("--fronts", type=int, default=4, help="And as many gateways.")
     parser.add_argument("--calm-s", type=float, default=2 * STEP_S)
-    parser.add_argument("--raises", action=argparse.BooleanOptionalAction, default=True)
+    parser.add_argument("--batches", type=int, default=2, help="0.4.0's agents sent 8. 0 skips it.")
     main(**vars(parser.parse_args()))
