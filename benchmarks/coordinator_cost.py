@@ -26,6 +26,7 @@ from benchmarks.light_hosts import RANKS, STEP_S, Crowd
 from firstfault import records, tasks
 from firstfault.agent.core.contract import Acknowledged
 from firstfault.agent.core.outbox import Outbox
+from firstfault.agent.core.pace import Pace
 from firstfault.agent.core.recorder import URGENT_RESEND_S
 from firstfault.config.cluster import Config
 from firstfault.coordinator.process import allow_many_files
@@ -46,6 +47,10 @@ class Driver:
         self.crowd, self.names = Crowd(job, names, time.monotonic(), time.time_ns()), names
         self.links, self.effects = {}, []
         self.outboxes = {n: Outbox(("c0",), URGENT_RESEND_S, 8 << 20, self.effects) for n in names}
+        pace = Pace("")
+        pace.set_job(job)
+        for outbox in self.outboxes.values():
+            outbox.crowd_s = pace.gap_s
         self.due: deque[tuple[float, Batch]] = deque()
         self.sent_at_s, self.waits_s, self.logged = {}, [], 0
 

@@ -1,5 +1,6 @@
 """Lanes, batches, acknowledgement and the spool's bound."""
 
+import pytest
 from msgspec.structs import replace
 
 from firstfault.agent.core.contract import METRIC_PREFIX, Acknowledged, Memory, Spool
@@ -9,7 +10,7 @@ from firstfault.agent.core.triage import MAX_URGENT_LINES_PER_S
 from firstfault.effects import Broadcast, Send
 from firstfault.evidence.batch import Batch, unseal
 from firstfault.job.view import View
-from tests.agent.driver import PEER_CLOSED, PORT_DOWN, PORT_UP, XID_79, Driver, orders
+from tests.agent.driver import JOB, PEER_CLOSED, PORT_DOWN, PORT_UP, XID_79, Driver, orders
 
 
 def unanswered(**options):
@@ -165,3 +166,14 @@ def test_slow_coordinators_get_fewer_batches_and_few_resends():
     firsts = [each.message.first for each in sent(driver) if each.message.lane == "bulk"]
     assert len(set(firsts)) == MAX_IN_FLIGHT
     assert {first for first in firsts if firsts.count(first) > 1} == {1}
+
+
+@pytest.mark.parametrize(("hosts", "copies"), [(4, 2), (16_000, 1)])
+def test_a_host_of_a_large_job_leaves_time_for_the_others_faults_before_it_resends(hosts, copies):
+    names = tuple(f"h{n}" for n in range(hosts))
+    driver = unanswered(job=replace(JOB, dp=JOB.dp * hosts // len(JOB.hosts), hosts=names))
+    fault = fatal_batch(driver)
+    driver.wait(0.3)
+    assert sum(each.message == fault for each in sent(driver)) == copies
+    driver.wait(0.9)
+    assert sum(each.message == fault for each in sent(driver)) > copies

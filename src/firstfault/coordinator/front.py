@@ -12,7 +12,7 @@ import asyncio
 import socket
 import time
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from functools import partial
 
 from firstfault.config.cluster import Config
@@ -62,10 +62,11 @@ class Front:
         self._trusts: dict[str, Trust] = {}
         self._holders: tuple[Holders, ...] = ()
         self._compared_at_s = 0.0
-        self._agenda, self._acks = Agenda(), Agenda()  # in turns, so neither waits for the other
+        self._agenda = Agenda()
         self._round_is_due = asyncio.Event()
         self._alarm = Alarm(self._round_is_due.set)
         self._backlog = Backlog()
+        self._has_hurried = False  # a round's first fault leaves at once, and any others together
         self._add_repeat = self._backlog.add_repeat  # one object for all connections
 
     async def run(self, sock: socket.socket, keeper: socket.socket, parent: socket.socket) -> None:
@@ -80,6 +81,7 @@ class Front:
             self._backlog.has_read_to(began_s)
             self._have_kept()
             self._pass_on()
+            self._has_hurried = False
             if began_s - reported_at_s >= REPORT_GAP_S:
                 self._parent.send(frame(self._status(began_s)))
                 reported_at_s = began_s
@@ -107,7 +109,7 @@ class Front:
             (began_s // ROUND_S + 1) * ROUND_S,
             sock,
             (parent, keeper),
-            lambda: self._agenda.busy or self._acks.busy,
+            lambda: self._agenda.busy,
             lambda: () if self._parent.writable else (parent,),
         )
 
@@ -143,7 +145,8 @@ class Front:
             unseal(batch)  # so that none is stored which nobody can read
             if is_seen := self._backlog.add(host, batch, pressing=pressing, at_s=time.monotonic()):
                 passed.append(span)
-                if pressing:
+                if pressing and not self._has_hurried:
+                    self._has_hurried = True
                     self._pass_on()
         run = self._to_keep
         (run.batches if is_seen else run.unseen).append(batch)
@@ -157,12 +160,9 @@ class Front:
             self._to_keep = ToKeep([], [])
 
     def _on_acks(self, acks: Acks) -> None:
-        self._acks.add(self._sending(acks.frames))
-
-    def _sending(self, frames: list[tuple[str, bytes]]) -> Iterator[None]:
-        for host, data in frames:
+        """Not in slices, or a front that is short of CPU would read more than it answers."""
+        for host, data in acks.frames:
             self._endpoint.send((host,), data)
-            yield
 
     def _pass_on(self) -> None:
         while self._parent.writable:

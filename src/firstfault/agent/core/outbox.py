@@ -59,6 +59,7 @@ class Outbox:
         self._flying: dict[tuple[int, int], _Flight] = {}
         self._bytes = 0
         self.wake_at = inf
+        self.crowd_s = 0.0  # for which a whole job's faults may keep the coordinators busy
 
     @property
     def full(self) -> bool:
@@ -133,7 +134,7 @@ class Outbox:
                 flight.resend_at_s, flight.resent = now_s + flight.wait_s, True
 
     def _launch(self, batch: Batch, now_s: float, *, is_fault: bool = False) -> None:
-        wait_s = FAULT_RESEND_S if is_fault else self._resend_s
+        wait_s = max(FAULT_RESEND_S, self.crowd_s) if is_fault else self._resend_s
         flight = _Flight(batch, is_fault, wait_s, now_s + wait_s, {})
         self._flying[batch.incarnation, batch.first] = flight
         self._set_alarm()

@@ -227,6 +227,7 @@ class Recorder:
 
     def _seal(self, stream: _Stream, now_s: float, telling: bool = False) -> None:
         ordered = _by_epoch(stream.open) if stream is self._bulk else stream.open
+        stream.outbox.crowd_s = self._pace.gap_s
         for _, (*events,) in groupby(ordered, key=attrgetter("epoch")):
             batch = seal(events, telling)
             # Sending comes first: no incarnation is reused, so nothing depends on the spool's copy.
