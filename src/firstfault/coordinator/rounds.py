@@ -25,4 +25,4 @@ async def sleep_through(
     while (wait_s := until_s - time.monotonic()) > 0 and not is_busy():
         if select.select([*pipes, listener], unwritable(), [], wait_s)[:2] != ([listener], []):
             return
-        await asyncio.sleep(0)  # the event loop accepts only one connection in each turn
+        await asyncio.sleep(0)  # the event loop accepts only so many connections in each turn

@@ -18,6 +18,7 @@ import structlog
 
 from firstfault import tasks
 from firstfault.wire import tls
+from firstfault.wire.accepting import BACKLOG, serve
 from firstfault.wire.addresses import AddressBook
 from firstfault.wire.connection import Allowed, Connection, Gate
 from firstfault.wire.frames import frame
@@ -33,7 +34,6 @@ from firstfault.wire.trust import Trust
 
 __all__ = ["Allowed", "Connection", "Gate", "Listener", "Network", "PeerLink", "bind"]
 
-BACKLOG = 16_384  # the kernel caps it at net.core.somaxconn
 _JITTER = random.SystemRandom()  # in a rank, the module's own generator is the script's
 FIRST_RETRY_S = 0.05
 LONGEST_RETRY_S = 2.0
@@ -84,12 +84,10 @@ class Network:
         sock = address if isinstance(address, socket.socket) else bind(address)
         listener = Listener(self, Address(*sock.getsockname()[:2]), accepts, on_message)
         listener.on_open, listener.on_close = on_open, on_close
-        listener.server = await asyncio.get_running_loop().create_server(
+        listener.server = await serve(
+            sock,
             lambda: Connection(listener, self.me, self.gate),
-            sock=sock,
-            backlog=BACKLOG,
-            ssl=self.keyring.server if self.keyring else None,
-            ssl_handshake_timeout=GREETING_TIMEOUT_S if self.keyring else None,
+            self.keyring.server if self.keyring else None,
         )
         return listener
 
