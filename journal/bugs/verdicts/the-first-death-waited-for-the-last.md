@@ -6,7 +6,7 @@
 
 **Cause.** No host was named until every host that might be off the network was proved so, since they may share a switch.
 
-**Fix.** From rules 10, a proved host waits only for one that may have left within three heartbeats of it, or before it, or with which its whole switch would be dark. One whose departure nothing dates holds everybody, as before.
+**Fix.** From rules 10, a proved host waits only for one that may have left within three heartbeats of it, or before it, or with which its whole switch would be dark. One whose departure nothing dates holds everybody, as before. Where the topology shows that no switch has failed, it waits only until it is 5 s old.
 
 **Test.** `tests/attribution/test_origins.py`, and the run of deaths in `tests/virtual/test_overlapping_faults.py`.
 
