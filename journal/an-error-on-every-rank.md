@@ -5,7 +5,7 @@ At 16,384 hosts the full plan still took 44 s, and on real machines it had not c
 
 ## The limit
 
-A verdict needs three hosts' records. The plan needs a death in each replica, which is 40% of the hosts if they die in random order and a replica has 16.
+A verdict needs three hosts' records. The plan needs a death in each replica, which is about 40% of the hosts if they die in random order and a replica has 16.
 The deciding process spends about 60 µs on a record, or on a heartbeat that has news. At 16,384 hosts, that is 0.4 s for the plan and 3 s to read all.
 
 ## The design
@@ -42,7 +42,7 @@ A bundle is 50 to 90 kB at 16,384 hosts, or 200 kB if all words differ. The job'
 
 ## What went wrong on the way
 
-- **One record a host made it slower at first.** The record now trails the heartbeat that says that a rank is down. So sit-outs came before the verdict,
+- **One record a host was not enough.** With less to read, the deciding process got to 17 sit-outs in a row,
   each with orders for every host and a full look, and the plan took 11 s. That is why sit-outs wait for the crowd.
 - **A snapshot makes its host a followed one,** which reports each change. Each later exit would have been a report in place of a record.
   So reports are left to the record that waits.
