@@ -76,6 +76,7 @@ These twenty decisions shape the product most.
 - [A standby and a global batch in the simulator](a-standby-in-the-simulator.md)
 - [A slow shadow, and two stalls that nobody caused](a-slow-shadow.md)
 - [A fault's time line](a-faults-time-line.md)
+- [Spare places in a pipeline](spare-places-in-a-pipeline.md)
 - [Planned moves: giving up a seat before leaving](planned-moves.md)
 - [Resizing a running job](resizing.md)
 - [Rolling back, and deleting nothing](rolling-back.md)

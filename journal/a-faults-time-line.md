@@ -42,7 +42,7 @@ So the protocol already met the targets, and most of what machines showed is the
 
 | What | Why it stays |
 |---|---|
-| The lost share's round, 3.4 s in the main job | A pipeline that is still filling could take one more microbatch for 0.2 s, in about the first 60% of a step. But Megatron's and PyTorch's schedules fix their number of microbatches as they begin. A loop with no pipeline has no such cost. So the simulator does not claim it |
+| The lost share's round, 3.4 s in the main job | A pipeline that is still filling could take one more microbatch for 0.2 s, in about the first 60% of a step. But Megatron's and PyTorch's schedules fix their number of microbatches as they begin. A loop with no pipeline has no such cost. So the simulator did not claim it, until [spare places](spare-places-in-a-pipeline.md) |
 | Forming the group, 0.7 s | It is NCCL's. Forming one ahead would need to know who will fail |
 | A dead host's first 0.5 s | Its heartbeat must be missed. Neighbours that pinged each other ten times a second would send five times the packets that heartbeats do |
 | An admission's wait for the next vote | It costs the survivors nothing. A joiner needs the state as it is at a step's top |

@@ -10,7 +10,7 @@ With no fault at all, and 10 s steps:
 
 | Cost | Share of the time | Since |
 |---|---|---|
-| Checks and copies on the GPU, 268 ms for 5.25 GB | 3.1% | 0.7%, from 64 ms for an earlier rewrite. The shipped kernels have not been timed |
+| Checks and copies on the GPU, 268 ms for 5.25 GB | 3.1% | 0.2%, from the shipped kernels' 19.5 ms. Until after 0.4.0 the simulator charged 0.7%, from 64 ms for an earlier rewrite, so goodput from before is half a point lower for that alone |
 | After every checkpoint, a twin repeated the writer's batch and then its own | 2.0% | One pass with five replicas or more, and none with a shadow |
 | A patrol every 240 steps, of two passes | 0.8% | One pass, and none with a shadow |
 | A checkpoint's copy to the host | 0.09% | |
