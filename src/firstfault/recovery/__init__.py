@@ -14,6 +14,7 @@ state                           what the records (firstfault.records) add up to,
 replicas, casebook, identity    each replica's state; incidents and plans; which ledger this is
 supplies, stranded              which hosts a plan could use right now
 incidents, holds, rescue        a verdict, and when it gets its plan
+unmoved                         a named hang that heartbeats alone show to have lasted
 writers                         whose checkpoints a restart may load, after a reboot
 planner, placement              which replicas restart, and on which hosts
 healing, unstarted, retries     ranks that fail to heal or to start; when another try cannot help
