@@ -30,6 +30,7 @@ from firstfault.wire.frames import frame
 from firstfault.wire.messages import Ack, Heartbeat, Orders, PackedJob
 from firstfault.wire.network import Allowed, Network
 from firstfault.wire.peers import Address, Peer
+from firstfault.wire.trust import Trust
 
 QUIET_S, STORM_LINES, FAULTS = 30, 500_000, 100
 NAMES = [f"c{index}" for index in range(5)]
@@ -90,7 +91,7 @@ class Coordinators:
             urgent, bulk = [
                 await network.listen(
                     Address("127.0.0.1", 0),
-                    {"host": Allowed(Heartbeat | Batch)},
+                    {"host": Allowed(Heartbeat | Batch | Trust)},
                     lambda connection, message, name=name: self.hear(name, connection, message),
                 )
                 for _ in range(2)
