@@ -81,3 +81,47 @@ meet it.
 | Heartbeats by UDP, with a key from the TLS connection | About 5 µs each, by estimate, and no acks. But a full queue drops datagrams, and overload would again look like silence |
 | Each host sends to one coordinator, which forwards whole runs to the others | A fifth of the TLS messages, and the only option that would meet the target on slow machines. A frozen coordinator would hide a fifth of the job until the others asked for it directly. It is the next thing to try |
 | Orders go to each host from a majority, not from all | Two fifths fewer packets at each record. The first copy arrives no sooner |
+
+## At 16,384 hosts
+
+On machines a coordinator took 3.8 cores between faults, against an aim of 2. `python -m benchmarks.coordinator_cost` measures a calm, with
+one coordinator on four cores of a busy machine. Three runs each, in turns:
+
+| Cores | 0.4.0 | After |
+|---|---|---|
+| Four fronts | 0.91 to 0.98 | 0.66 to 0.71 |
+| Four gateways | 0.32 to 0.36 | 0.16 to 0.17 |
+| Deciding | 0.16 to 0.18 | 0.14 to 0.15 |
+| **All, with the API and the keeper** | **1.39 to 1.52** | **0.98 to 1.04** |
+
+Each change by itself, side by side at 4,096 hosts, in one run:
+
+| Change | Before | After |
+|---|---|---|
+| A gateway with many hosts reads in 50 ms rounds. It stays awake while a search or a copy is under way. Bulk acks come up to three rounds later | 0.115 core, and 457 wakes a second | 0.049, and 20 |
+| A front checks a repeat, and keeps the bytes that came. They pass four calls and not ten, and are not encoded again | 27 µs a heartbeat | 20 |
+
+### The limit
+
+`experiments/tls_transport/rounds.py` only reads, in the same rounds, and decodes nothing. One run, side by side.
+
+| Way | µs a heartbeat, with the kernel's |
+|---|---|
+| uvloop's TLS | 12.0 |
+| The same, into one buffer | 12.8 |
+| The same, without the wrappers of `ssl.py` | 11.4 |
+| Our own loop over epoll | 9.9 |
+| The same, with no TLS | 3.7 |
+
+So a front is within twice the limit, and a transport of our own would save it a tenth. An agent makes one system call for each
+coordinator and heartbeat, and takes 1.1% of a core in all (`benchmarks/agent_cost.py`), so it was left alone.
+
+What stands in the way is the number of TLS messages. The cluster's machines took two to three times as long for each, so by proportion a calm
+there costs 2 to 3 cores. Only forwarding between coordinators, above, would change that by a multiple. It changes what silence means, and
+virtual time has no fronts in which to search for its faults, so it is still not built.
+
+### Wrong guesses
+
+- The profile is flat, and nearly all misses of the cache, so we tried huge pages. The front took 0.23 core with them and 0.24 without.
+- Our experiment at first gave uvloop 19 µs in the kernel. It asks for 256 KiB at each TLS read, and glibc maps those afresh until the process
+  has once freed a larger block. A real front makes no such calls, as `strace` showed.

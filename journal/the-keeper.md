@@ -34,3 +34,21 @@ reads all segments, as before. It keeps its own list of what it has seen, so it 
 One more process, and both it and the deciding process read the lane at a start, side by side. A front now unpacks each new batch, so
 that none is stored which nobody can read. A monitor's post, and gap filling, still travel by the deciding process's port, and
 wait for its event loop, though not for its backlog.
+
+## What each change gains
+
+`python -m benchmarks.coordinator_cost`: one coordinator with four fronts, and light hosts with the agent's own outbox, all on four cores of
+a busy machine. Every host tells of its ranks' deaths within one second. The times are the slowest 1% of acks.
+
+| Change | 3,072 hosts, eight batches each | 16,384 hosts, two each |
+|---|---|---|
+| 0.4.0 | Over half had no ack when the run gave up, after 60 s | Not run |
+| The keeper | 0.52 s, with one front | 4.1 s |
+| A round's faults go to the decider together, and a large job's agent resends a fault after 1 s and not 0.25 | | 3.7 s |
+| A front sends acks as they come | 0.30 s | 1.5 s. Later, on a quieter machine, 0.91, 1.20 and 0.98 s |
+
+Each figure is one run. At 16,384 hosts the four cores are full: the coordinator needs 5.8 s of CPU until the last ack, and the hosts' own
+side runs there too. One front's share of that load, 4,096 hosts, took 0.06 s with cores to spare. The limit is about 0.03 s.
+
+**Wrong guess.** Acks at first left in 2 ms slices, as orders do, so that no fatal record would wait behind them. But a front that is
+short of CPU reads for much longer than 2 ms in each turn, so it took in batches faster than it answered them.
