@@ -6,6 +6,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 ## Agent
 
 - [A GPU that died at boot was missed if the kernel's log was a file](agent/a-boot-in-a-kernel-log-file.md)
+- [A busy front let in one host a turn](agent/a-busy-front-let-in-one-host-a-turn.md)
 - [A command could remove its successor's run folder](agent/a-command-removed-its-successors-run-folder.md)
 - [A rotation that compressed the log at once lost a fatal record](agent/a-compressed-log-lost-a-record.md)
 - [An Xid 94 from before a reboot convicted a sound host](agent/a-contained-error-outlasted-a-reboot.md)
@@ -192,6 +193,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A mended count lagged by a batch](checkpoints/a-mended-count-lagged.md)
 - [A run with no loop exported untrained weights](checkpoints/a-misfit-exported-untrained-weights.md)
 - [`start_from` with a new, unseeded head failed the job](checkpoints/a-new-head-left-twins-apart.md)
+- [A new run went by a listing that lagged](checkpoints/a-new-run-went-by-a-listing-that-lagged.md)
 - [A new writer listed no checkpoints](checkpoints/a-new-writer-listed-no-checkpoints.md)
 - [A paused rehearsal lost or moved a real run's newer file](checkpoints/a-paused-rehearsal-lost-a-newer-file.md)
 - [A plan named a checkpoint that its ranks passed over](checkpoints/a-plan-named-a-checkpoint-at-a-break.md)
@@ -244,7 +246,9 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [`start_from` filled a new model with another's weights](checkpoints/start-from-filled-a-new-model.md)
 - [`start_from` trained the epochs that had ended again](checkpoints/start-from-trained-ended-epochs-again.md)
 - [`start_from` undid lines that had never run before](checkpoints/start-from-undid-the-first-lines.md)
+- [The best file held other weights, or was gone](checkpoints/the-best-file-held-other-weights.md)
 - [The next run undid a rollback](checkpoints/the-next-run-undid-a-rollback.md)
+- [Vanished checkpoints went unnoticed after another job](checkpoints/vanished-checkpoints-went-unnoticed-after-another-job.md)
 
 ## Launcher
 
@@ -331,6 +335,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A restore that lost only a pause went unnoticed](ledger/a-restore-that-lost-only-a-pause.md)
 - [A retired coordinator kept its retirement to itself](ledger/a-retired-coordinator-kept-the-news.md)
 - [A retried stop ended the next job](ledger/a-retried-stop-ended-the-next-job.md)
+- [After a restore, a returning coordinator convicted a repaired host](ledger/a-returning-coordinator-convicted-a-repaired-host.md)
 - [A second recover was ignored](ledger/a-second-recover-was-ignored.md)
 - [A second restore of one backup reused epochs](ledger/a-second-restore-reused-epochs.md)
 - [A shorter list over an empty disk forked the ledger](ledger/a-shorter-list-over-an-empty-disk.md)
@@ -362,16 +367,21 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 ## Operator
 
 - [`backup` exited 0, and its copy lacked acknowledged events](operator/a-backup-lacked-events.md)
+- [A broken node's pod held the job for good](operator/a-broken-nodes-pod-held-the-job.md)
 - [A burn-in of a new host exited 1, though it ran](operator/a-burn-in-of-a-new-host-exited-1.md)
 - [A job that was cancelled after it lost Slurm's first node never ended](operator/a-cancelled-job-with-no-first-node.md)
 - [After the ranks' command was changed, `status` only asked for spares](operator/a-changed-command-went-unmentioned.md)
 - [After a change of credentials, `run --config` never ended](operator/a-client-kept-the-old-authority.md)
 - [A clock that jumped changed a cost](operator/a-clock-that-jumped-changed-a-cost.md)
+- [A node's condition at the install blocked the start](operator/a-condition-at-install-blocked-the-start.md)
 - [A coordinator that heard no host placed replicas](operator/a-coordinator-that-heard-no-host.md)
 - [A damaged ledger was read as a short one](operator/a-damaged-ledger-read-as-a-short-one.md)
 - [A dead job had full goodput](operator/a-dead-job-had-full-goodput.md)
+- [A dead node kept the Job from completing](operator/a-dead-node-kept-the-job-open.md)
 - [A coordinator that heard no host called a standing alarm over](operator/a-deaf-coordinator-ended-an-alarm.md)
 - [A death that its agent saw late explained none of its symptoms](operator/a-death-that-was-seen-late.md)
+- [A deleted pod got its sound node named](operator/a-deleted-pod-got-its-node-named.md)
+- [A drain in a closed partition was ignored](operator/a-drain-in-a-closed-partition.md)
 - [`--rotate drop` by itself reported success](operator/a-drop-that-dropped-nothing.md)
 - [A dropped certificate still wrote events](operator/a-dropped-certificate-wrote-events.md)
 - [A signal to a finished node 0 made the others exit 1](operator/a-finished-node-0-failed-the-rest.md)
@@ -391,6 +401,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [The webhook never heard that an incident of over a day was over](operator/a-long-incident-was-never-over.md)
 - [Every plain full restart called for attention](operator/a-needless-call-for-attention.md)
 - [The backup of a coordinator that had just caught up was called damaged](operator/a-new-disks-backup-was-called-damaged.md)
+- [After a new install, `release` left a node cordoned](operator/a-new-install-kept-an-old-cordon.md)
 - [A newcomer refused a member that its file lacked](operator/a-newcomer-refused-a-member.md)
 - [The page looped without drawing](operator/a-page-that-looped.md)
 - [A posted fatal record bore an old slot, and convicted nobody](operator/a-post-bore-an-old-slot.md)
@@ -402,6 +413,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A released host was drained](operator/a-released-host-was-drained.md)
 - [A replica that was parked from the start cost nothing](operator/a-replica-parked-from-the-start-cost-nothing.md)
 - [A batch script that outlived its requeue could stop the new run](operator/a-requeued-batch-script-stopped-its-successor.md)
+- [A node that Slurm had resumed stayed evicted](operator/a-resumed-node-stayed-evicted.md)
 - [`why` called a quarantined host's old record unexplained](operator/a-retold-record-was-unexplained.md)
 - [A slow host that kept its place was charged too little](operator/a-slow-host-that-stayed-cost-too-little.md)
 - [A slow host was charged for whole steps](operator/a-slow-host-was-charged-whole-steps.md)
@@ -413,7 +425,9 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A job that had been suspended whole had a goodput of 100%](operator/a-suspended-job-lost-nothing.md)
 - [A test took an unconfirmed read for a wrong one](operator/a-test-took-an-unconfirmed-read-for-a-wrong-one.md)
 - [A ticket dated a second fault from before the repair](operator/a-ticket-misdated-a-second-fault.md)
+- [Pods were deleted for a taint that they tolerated](operator/a-tolerated-taint-deleted-pods.md)
 - [A warm-up acted on the metrics of untrained weights](operator/a-warm-up-tripped-a-guard.md)
+- [A pod that was deleted as it started kept its GPUs](operator/a-young-pod-missed-its-deletion.md)
 - [No alarm came when added spares ran out](operator/added-spares-raised-no-alarm.md)
 - [The advice left out a verdict's fourth broken host](operator/advice-stopped-at-three-hosts.md)
 - [An action went only to a coordinator that was cut off or retired](operator/an-action-went-to-the-minority.md)
@@ -422,7 +436,9 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [train.sbatch stopped the last task of a job array](operator/an-arrays-last-task-was-stopped.md)
 - [An early fault was priced by a guess](operator/an-early-fault-was-priced-by-a-guess.md)
 - [Ending an evicted node's `run` ended the whole elastic job](operator/an-evicted-node-ended-the-job.md)
+- [An expired watch ended the controller](operator/an-expired-watch-ended-the-controller.md)
 - [Between jobs, `spares remove` asked for an eviction that did not help](operator/an-idle-host-could-not-be-removed-between-jobs.md)
+- [An observed fault blocked the next run](operator/an-observed-fault-blocked-the-next-run.md)
 - [A period inside an outage showed 100% goodput](operator/an-outage-before-the-period.md)
 - [An outage cost nothing if a coordinator restarted in it](operator/an-outage-that-cost-nothing.md)
 - [A verdict's stages counted a wait for a quorum twice](operator/an-outage-was-counted-twice.md)
@@ -445,6 +461,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [`status` called a stepping job quiet just after a rejoin](operator/quiet-just-after-a-rejoin.md)
 - [Retry-After was ignored](operator/retry-after-as-a-date.md)
 - [`run` gave up while the host that it needed was being tested](operator/run-gave-up-during-a-diagnosis.md)
+- [Two of Slurm's topologies were refused](operator/slurms-topologies-were-refused.md)
 - [Small untruths on the page and the cards](operator/small-untruths-on-the-cards.md)
 - [The page disagreed with itself](operator/small-untruths-on-the-page.md)
 - [Status missed that its peers were full](operator/status-missed-full-peers.md)
@@ -453,6 +470,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [The batch script died of an early warning](operator/the-batch-script-died-of-an-early-warning.md)
 - [The batch script started its job too soon](operator/the-batch-script-started-too-soon.md)
 - [The Kubernetes controller would have filled the ledger with refusals](operator/the-controller-filled-the-ledger-with-refusals.md)
+- [The controller undid `spares remove`](operator/the-controller-undid-a-removal.md)
 - [The first 401 ended a command](operator/the-first-401-ended-a-command.md)
 - [Setting Slurm's first node down ends the whole job](operator/the-first-node-set-down.md)
 - [Unheard time was charged as lost](operator/unheard-time-was-charged-as-lost.md)
@@ -501,6 +519,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [An old gauge quarantined a released host again](recovery/a-lost-disk-forgot-a-released-gauge.md)
 - [A host that always mismatches held the job](recovery/a-mismatch-with-no-spare.md)
 - [A planned move restarted a replica on its dead or hung host](recovery/a-move-restarted-a-replica-on-a-dead-host.md)
+- [A hang that had been named got no plan](recovery/a-named-hang-got-no-plan.md)
 - [A new job placed both ends of a dead path](recovery/a-new-job-placed-both-ends-of-a-dead-path.md)
 - [An echo of another host's dead GPU quarantined a sound host](recovery/a-noted-echo-quarantined.md)
 - [Unrelated failures were put down to the job while a replica was parked](recovery/a-parked-replica-and-a-false-repeat.md)
@@ -527,6 +546,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A restart loaded what replaced ranks saved after its plan](recovery/a-restart-loaded-a-zombies-checkpoint.md)
 - [A full restart parks a replica whose agent is down (open)](recovery/a-restart-parks-a-replica-with-no-agent.md)
 - [A full restart that was planned with no host heard passed over saved checkpoints](recovery/a-restart-that-heard-no-host.md)
+- [A pod that had returned sat out again and again](recovery/a-returned-pod-sat-out-again-and-again.md)
 - [The job rolled back 27 ms after a plan that had mended nothing](recovery/a-rollback-after-a-plan-for-an-idle-replica.md)
 - [A rolling eviction restarted the whole job](recovery/a-rolling-eviction-restarted-the-job.md)
 - [A save that was called off left the job stuck](recovery/a-save-that-was-called-off.md)
@@ -637,6 +657,8 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 ## Simulator
 
 - [`sim merge` said "ok" with a machine's history missing](simulator/a-merge-passed-with-a-history-missing.md)
+- [A simulated job could not be rolled back past a full restart, and the run said "ok"](simulator/a-simulated-rollback-knew-only-its-own-lineage.md)
+- [`bench time` had an error on every rank named after 100 s, and mended before it began](simulator/an-error-on-every-rank-was-timed-wrongly.md)
 - [One excuse turned off the checks of liveness, in silence](simulator/an-excuse-turned-off-the-checks-of-liveness.md)
 - [The checker said "ok" to a job that lay dead](simulator/the-checker-passed-a-dead-job.md)
 
@@ -666,10 +688,12 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A rewritten log forgot that it had a hole](store/a-rewrite-forgot-a-hole.md)
 - [Searches passed over damage, unmarked](store/a-search-passed-over-damage.md)
 - [A wrong clock at a start deleted fresh events](store/a-wrong-clock-at-a-start-deleted-events.md)
+- [An urgent batch's acknowledgement waited for the rules](store/an-ack-waited-for-the-rules.md)
 - [A source that was emptied counted as copied](store/an-emptied-source-counted-as-copied.md)
 - [A fatal post was acknowledged and never stored](store/an-expired-post-counted-as-held.md)
 - [A post that had expired at a majority was refused](store/an-expired-post-was-refused.md)
 - [An extent that was ahead of its log](store/an-extent-ahead-of-its-log.md)
+- [One old disk filled every coordinator's lane](store/an-old-disk-filled-every-lane.md)
 - [An old fatal line that was retried across the upgrade was stored twice](store/an-old-line-retried-across-the-upgrade.md)
 - [A search missed letters that fold to ASCII](store/grep-missed-folded-letters.md)
 - [The retry of half a post convicted a released host](store/half-a-post-convicted-again.md)
@@ -683,6 +707,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 
 - [A tracked schedule hid its trainer from the seal](training/a-back-reference-hid-a-trainer.md)
 - [A bad batch visited every replica](training/a-bad-batch-visited-every-replica.md)
+- [A barrier before the trainer waited for nobody](training/a-barrier-before-the-trainer-waited-for-nobody.md)
 - [A barrier waited for nobody](training/a-barrier-waited-for-nobody.md)
 - [`strategy.broadcast` gave the first replica's value](training/a-broadcast-was-not-rank-0s.md)
 - [A buffer in no `state_dict` was lost if it changed after `reduce()`](training/a-buffer-changed-after-reduce.md)
@@ -742,6 +767,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A replica that had lost a patrol had its errors applied until its swap](training/a-loser-went-untested.md)
 - [A full restart lost a patience count in silence](training/a-lost-patience-count-was-silent.md)
 - [A step that makes up had a new batch's number](training/a-make-up-read-another-batch.md)
+- [A meeting's record could run code](training/a-meetings-record-could-run-code.md)
 - [A Megatron rerun built its data index in every replica at once](training/a-megatron-rerun-built-its-index-everywhere.md)
 - [A Megatron-Core rerun with another microbatch size lost its place](training/a-megatron-rerun-lost-its-place.md)
 - [After a `break`, a Megatron-Core save held weights of two steps](training/a-megatron-save-held-two-steps.md)
@@ -750,7 +776,9 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [An early stop by a list or a `NamedTuple` was trained past](training/a-missed-break-on-a-list.md)
 - [Deleting an export's folder killed the deputy](training/a-moved-export-killed-the-deputy.md)
 - [A new lead began its average again](training/a-new-lead-began-its-average-again.md)
+- [A new lead broadcast its placeholder](training/a-new-lead-broadcast-its-placeholder.md)
 - [A new lead could not pickle its module](training/a-new-lead-could-not-pickle-its-module.md)
+- [A new lead emptied the log](training/a-new-lead-emptied-the-log.md)
 - [Killing rank 0 crashed each new lead in turn](training/a-new-lead-ran-half-a-callback.md)
 - [A later phase's scheduler got the last phase's count](training/a-new-scheduler-got-an-old-count.md)
 - [torchdata's `nodes.Loader` started again after a restart](training/a-nodes-loader-started-again.md)
@@ -836,6 +864,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A stand-in for a random sampler lost writes, and missed a lazy `BatchSampler`](training/a-wrapper-took-a-samplers-place.md)
 - [A writer's error got a sound script refused after a restart](training/a-wrong-record-ended-the-job.md)
 - [A sum that was known to be wrong was applied](training/a-wrong-sum-was-applied.md)
+- [A zombie removed a later lineage's meetings](training/a-zombie-removed-a-later-lineages-meetings.md)
 - [A zombie can remove a later lineage's records of collectives, and those records are pickles](training/a-zombie-removes-a-later-lineages-meetings.md)
 - [Totals that were added up fell short](training/added-totals-fell-short.md)
 - [`on_after_backward` saw one replica's gradient](training/after-backward-saw-one-gradient.md)
@@ -967,6 +996,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [Random constants differed between replicas after a restart](training/random-constants-differed-after-a-restart.md)
 - [A load cut a learning rate that is a tensor loose from the script](training/rate-tensor-cut-loose.md)
 - [A source that is set back and read ahead by its own method gives one wrong batch](training/read-ahead-by-its-own-method.md)
+- [Reading ahead made dropout depend on the shares](training/reading-ahead-made-dropout-depend-on-shares.md)
 - [A rerun trained an epoch of `steps(job.step + n)` again](training/relative-total-in-a-rerun.md)
 - [Repeats piled up in `reduce(buffers=...)`](training/repeats-piled-up-in-flat-gradients.md)
 - [Repeats stayed in a buffer that grows](training/repeats-stayed-in-a-growing-buffer.md)
@@ -1053,6 +1083,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [With over 32 hosts unheard, faults were named late or never](verdicts/a-count-of-unheard-hosts-decided.md)
 - [A rack's lost uplink was blamed on the hosts outside it](verdicts/a-cut-judged-as-a-whole.md)
 - [A host that was cut off returned to the pool at once](verdicts/a-cut-off-host-that-came-back-at-once.md)
+- [A dark pod's witnesses buried the coordinator](verdicts/a-dark-pod-buried-its-coordinator.md)
 - [A dead port was taken for a hang](verdicts/a-dead-port-is-taken-for-a-hang.md)
 - [A replacement's dead port was not named](verdicts/a-dead-port-under-a-replacement.md)
 - [A coordinator that heard no agent overturned a slow host's verdict, in a loop](verdicts/a-deaf-coordinator-and-a-slow-host.md)
@@ -1095,6 +1126,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A profiler's brief stop ended an allowance, and restarted a wait](verdicts/a-profilers-stop.md)
 - [A provisional root was quarantined and drained](verdicts/a-provisional-root-was-quarantined.md)
 - [A provisional verdict was paged when another record overtook it](verdicts/a-provisional-verdict-was-paged.md)
+- [A rank that was suspended as it loaded was not named](verdicts/a-rank-suspended-as-it-loaded.md)
 - [A rank that was slow to exit was named without its error](verdicts/a-rank-that-was-slow-to-exit.md)
 - [A rank that waited for a file was named when its agent was restarted](verdicts/a-reader-whose-agent-was-restarted.md)
 - [A ready rank was named as hung while a cut-off twin owed it the word to begin](verdicts/a-ready-rank-that-was-owed-the-word.md)
@@ -1138,6 +1170,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A rank that waits on a file is named as hung](verdicts/a-wait-on-a-file.md)
 - [A witness and its twin were both named for one bad batch](verdicts/a-witness-and-a-bad-batch.md)
 - [A sound waiter was fenced if the coordinators restarted after a host went silent](verdicts/ambiguous-after-the-coordinators-restarted.md)
+- [A switch was blamed, though a spare under it answered](verdicts/an-added-spare-did-not-clear-its-switch.md)
 - [Sound hosts were named for agents that had slept past the time-out](verdicts/an-agent-that-slept-past-the-time-out.md)
 - [A killed rank's host went unnamed if its agent woke after five seconds](verdicts/an-agent-that-spoke-before-it-looked.md)
 - [An early verdict on a host with a note never closed](verdicts/an-early-verdict-with-a-note.md)
@@ -1150,6 +1183,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [An earlier job's mismatch hid a faulty host](verdicts/an-old-jobs-mismatch-hid-a-host.md)
 - [An outage of the whole training network was attributed to hosts](verdicts/an-outage-of-the-whole-network.md)
 - [A long outage of the whole network was still blamed on hosts](verdicts/an-outage-that-outlasted-its-probes.md)
+- [An unlike death among shared errors was lost, or held the restart up](verdicts/an-unlike-death-among-shared-errors.md)
 - [An unused port made a short flap look long](verdicts/an-unused-port-aged-a-flap.md)
 - [An unused port convicted a host when a peer's report was late](verdicts/an-unused-port-and-a-late-report.md)
 - [An unused port convicted a host that trained at full pace](verdicts/an-unused-port-and-long-steps.md)
@@ -1165,6 +1199,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [Every replica stood still for one adapter that dropped the job's traffic](verdicts/every-replica-waited-for-one-adapter.md)
 - [After a quiet day and a restart of the coordinators, a hung host was never named](verdicts/expired-reports-blinded-a-coordinator.md)
 - [Only part of a rack that was cut off was named](verdicts/half-a-rack-was-named.md)
+- [Hangs that came together counted as repeats of each other](verdicts/hangs-that-came-together-counted-as-repeats.md)
 - [A hang got no verdict until an allowance that no script had declared ran out](verdicts/hangs-within-an-allowance.md)
 - [Late and wrong answers about hosts that could not be seen](verdicts/hosts-out-of-sight.md)
 - [Two hosts' ECC errors rolled back the whole job](verdicts/like-errors-on-a-few-hosts.md)
@@ -1174,6 +1209,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A hang first got a verdict that named nobody, by bad luck](verdicts/one-look-at-the-deadline.md)
 - [One unused port made its host flaky](verdicts/one-port-made-its-host-flaky.md)
 - [One open fatal record hid every later death by a GPU's error](verdicts/one-record-hid-every-death.md)
+- [Over 32 hangs at once had no early verdict](verdicts/over-32-hangs-had-no-early-verdict.md)
 - [An incident was over while one of its hosts was dead](verdicts/over-while-a-host-was-dead.md)
 - [A silent host was offered for a symptom from before its fault](verdicts/probes-dated-a-silence-too-early.md)
 - [A run on real processes passed with a late verdict](verdicts/real-runs-had-no-deadline.md)
@@ -1181,17 +1217,20 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [`replay` announced a verdict that it did not have](verdicts/replay-announced-a-verdict-that-it-lacked.md)
 - [`replay` gave another answer as an older verdict's](verdicts/replay-of-an-older-verdict.md)
 - [Restarts in turn put a stopped host's verdict off](verdicts/restarts-in-turn.md)
+- [Roots that a plan left for later were named again](verdicts/roots-that-a-plan-left-were-named-again.md)
 - [Stalls of an unchanged script that no rank can show](verdicts/stalls-that-no-rank-can-show.md)
 - [Failures of new processes counted as repeats, however much had been trained between](verdicts/start-up-failures-far-apart.md)
 - [Tests failed in a background shell, and skipped in silence](verdicts/tests-in-a-background-shell.md)
 - [One end of a dead path was named alone, if either end was blind](verdicts/the-blind-end-of-a-dead-path.md)
 - [GPUs that failed alike were called the job's error, 3 ms before the cause told](verdicts/the-cause-was-the-last-to-die.md)
+- [The first of a run of deaths waited for the last](verdicts/the-first-death-waited-for-the-last.md)
 - [A verdict gave a later step than the first wrong one](verdicts/the-first-wrong-step-was-forgotten.md)
 - [The larger side of a cut sat out](verdicts/the-larger-side-sat-out.md)
 - [The main job's dead host is named late](verdicts/the-main-jobs-dead-host-is-named-late.md)
 - [Two alarms of the outside check on crowded cores](verdicts/the-outside-check-on-crowded-cores.md)
 - [The outside check took a late record for a lost one](verdicts/the-outside-check-read-a-moving-ledger.md)
 - [The sound one of two that disagree stays aside](verdicts/the-sound-one-of-two-that-disagree.md)
+- [The third hang on one batch cleared nobody](verdicts/the-third-hang-on-a-batch-cleared-nobody.md)
 - [Twins that all hang at one point are not named](verdicts/twins-that-hang-alike.md)
 - [Failures on different batches were blamed on the data](verdicts/two-batches-passed-for-one.md)
 - [Open verdicts, and whether any rule could do better](verdicts/what-agents-cannot-tell-apart.md)

@@ -112,3 +112,10 @@ def test_a_run_that_the_first_release_wrote_still_opens():
     final = msgspec.structs.replace(old.final, aside=["h1"])  # which that release did not write
     assert (new.steps_at_s, new.plans, new.final) == (old.steps_at_s, old.plans, final)
     assert new.cost.lost_s == pytest.approx(old.verdicts[0].lost_s, abs=0.01)
+
+
+def test_a_verdict_on_a_fault_that_passes_is_timed_from_that_fault():
+    faults = fault("gpu_fatal", "h0", at_s=1), fault("host_freeze", "h5", at_s=21, for_s=14)
+    timing = {"step_s": 2.0, "collective_timeout_s": 600.0}
+    _, frozen = outcome_of(scene(*faults, timing=timing, duration_s=45)).verdicts
+    assert frozen.hosts == ["h5"] and frozen.after_s == pytest.approx(frozen.at_s - 21, abs=0.01)

@@ -10,3 +10,6 @@ repeats step numbers, and each host's first time was kept. And times ran from th
 **Fix.** A job-wide cause is timed from the first rank that it strikes, until a verdict that names nobody. A host's time belongs to the nearest step of its number.
 
 **Test.** `tests/bench/test_time.py::test_an_error_on_every_rank_is_timed_from_the_error_and_through_repeated_steps`.
+
+**Elsewhere.** The headline of a later run had a pod's verdict 106 s after its fault, and it had taken 7. The pod returned too soon to count as a cause, so the verdict was
+timed from the fault before. `tests/harness/test_lost_time.py::test_a_verdict_on_a_fault_that_passes_is_timed_from_that_fault` shows it.

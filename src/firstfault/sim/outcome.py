@@ -180,7 +180,9 @@ def write(scenario: Scenario, history: seen.History, folder: Path) -> Outcome:
 def _verdict(run: Run, lag: Lag, judged: Judgement) -> VerdictSeen:
     verdict = judged.verdict
     real = verdicts.causes(run, judged.at_s)
-    latest = {host: hit for hit in real for host in hit.targets}
+    brief = (hit for hit in run.faults.values() if hit.at_s <= judged.at_s < hit.until_s)
+    stopping = (hit for hit in brief if stops.stops_its_hosts(run, hit))  # it may yet ride it out
+    latest = {host: hit for hit in (*stopping, *real) for host in hit.targets}
     answered = [latest[host] for host in verdict.hosts if host in latest] or real[-1:]
     began_s = min((hit.at_s for hit in answered), default=None)
     steps = [] if began_s is None else _incident_steps(run, lag, judged, began_s)
