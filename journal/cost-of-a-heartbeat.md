@@ -116,8 +116,10 @@ Each change by itself, side by side at 4,096 hosts, in one run:
 So a front is within twice the limit, and a transport of our own would save it a tenth. An agent makes one system call for each
 coordinator and heartbeat, and takes 1.1% of a core in all (`benchmarks/agent_cost.py`), so it was left alone.
 
-What stands in the way is the number of TLS messages. The cluster's machines took two to three times as long for each, so by proportion a calm
-there costs 2 to 3 cores. Only forwarding between coordinators, above, would change that by a multiple. It changes what silence means, and
+On machines, in one run of `dd476d06`, a calm coordinator took 1.2 to 1.7 cores, so the aim is met. With storms it took 1.8 between faults. Those
+were other machines than the first run's, so not all of that fall need be ours.
+
+What is left is the number of TLS messages. Only forwarding between coordinators, above, would change that by a multiple. It changes what silence means, and
 virtual time has no fronts in which to search for its faults, so it is still not built.
 
 ### Wrong guesses

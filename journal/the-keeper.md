@@ -52,3 +52,10 @@ side runs there too. One front's share of that load, 4,096 hosts, took 0.06 s wi
 
 **Wrong guess.** Acks at first left in 2 ms slices, as orders do, so that no fatal record would wait behind them. But a front that is
 short of CPU reads for much longer than 2 ms in each turn, so it took in batches faster than it answered them.
+
+## On machines
+
+One run each of `dd476d06`, which had the keeper but neither later change. The slowest 1% took 0.2 s with forty faults at once, and 1.0 s when the
+whole job failed, at 3,072 hosts. At 16,384 they took 0.03 to 0.26 s, but for a pod in the dark. When every rank raised they took 5 to 6 s, so **the
+aim of 1 s is missed there**. Hosts sent six batches each, and the fronts were full: each spent about 5 s of CPU on its 24,000, with their
+resends and heartbeats. The keeper was not full. Unpacking is about a fifth of that. The rest needs fewer batches from each host, or more fronts.
