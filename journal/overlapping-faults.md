@@ -28,6 +28,16 @@ The worst of each kind, in seconds, as the range over seeds 1 to 3. The machine 
 
 The "before" of the pod is one run, with the rounds and the first row below already in.
 
+On real machines, in one run each, with 24 machines for 3,072 hosts and 60 for 16,384. The later commit has other work on speed too, and lacks the last change below.
+
+| Seconds | `a460b0eb` | `dd476d06` |
+|---|---|---|
+| Of forty faults, a dead host is named: mean, worst | 9.0, 11.4 | 4.7, 6.4 |
+| The worst dead port | 11.1 | 6.5 |
+| The worst hang: sits out, is named | 10.0, 14.8 | 2.7, 11.1 |
+| Survivors lost: in the step with the faults, in all | 10.8, 22.9 | 5.0, 17.4 |
+| A dark pod among 16,384 hosts is named | Not in its 35 s | 7.1 |
+
 ## What each change gains
 
 Each was taken away alone, at 3,072 hosts and before the last row. With all of the others, dead hosts were named after 5.3 to 6.2 s.
@@ -57,6 +67,7 @@ These were not timed alone.
 
 The first change goes out at once. The gap then doubles from a quarter of its longest, which is 0.4 ms a host past 128, and at most 1 s.
 A regroup waits only after another regroup, so a lone fault is no slower. **The cost:** the last of a run of faults reaches the survivors up to 1 s later.
+On real machines a typical view took 0.55 s to arrive during the forty, where it had taken under 0.1.
 
 ## Wrong guesses
 
@@ -67,8 +78,9 @@ A regroup waits only after another regroup, so a lone fault is no slower. **The 
 ## What stands in the way
 
 - **The survivors' 8 s cannot be met over a whole run with a global batch.** Thirty replicas are out for over a minute, since no plan comes before 50 s.
-  In the run on real machines the seven steps after the faults were 1.1 to 2.3 s longer each for their batches, or 12 s in all. The step with the faults lost 10.8 s.
+  On real machines the seven steps after the faults were 1.1 to 2.3 s longer each, or 12 s in all, both before and after.
 - **Names are 2 s over their limit, and the worst can miss 6 s.** About half is the wait for company, and half that the decider is behind. At 16,384 hosts its profile is flat:
   the rules 0.13 core, repeats 0.06, changes 0.05 and looks 0.05.
 - Each view still costs an agent a rewrite of its memory, which was a fifth of a pack's time. Putting that off would weaken what shows a restore, so it was left.
+- Once the whole job has regrouped, bundles on real machines grew from under 100 kB to 470 kB. That was not traced.
 - Witnesses go on probing a dark pod for two time-outs after it is replaced, and each look walks those probes.

@@ -49,3 +49,10 @@ def test_the_third_that_hangs_on_a_lost_batch_still_clears_them_all():
     faults = in_turn(["gpu_hang"], ["h0", "h2", "h4"], gap_s=10.5)
     scenario = scene(*faults, job=JOB | {"dp": 6}, timing=real_timings.TIMING, duration_s=AT_S + 80)
     assert outcome_of(scenario).verdicts[-1].outcome == "unattributed"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no report says whose share hung")
+def test_a_later_hang_in_its_own_share_of_a_global_batch_gets_one_verdict():
+    faults = in_turn(["gpu_hang"], ["h0", "h8"], gap_s=4.5)
+    answers = play(faults, for_s=60, job=JOB | {"dp": 6, "microbatches": 8}).answers
+    assert answers == [("attributed", "h0"), ("attributed", "h8")]

@@ -12,4 +12,4 @@
 
 **Wrong guess.** We first compared the hung rank's view with the one in which the other replica left, taking it for the view in which it had stopped.
 
-**What is left.** Under a global batch, a hang that begins in the same stage and step, after another's replica has left, may be in the share that it took over. It counts as a repeat, and so gets a second verdict.
+**What is left.** Under a global batch, a hang that begins in the same stage and step, after another's replica has left, may be in the share that it took over. It counts as a repeat, and so gets a second verdict. The last test of that file shows it, and is expected to fail.
