@@ -70,7 +70,8 @@ class _Barrier:
         tracker, began_s = publisher().tracker, time.monotonic()
         for rank in ranks:
             channel = pair_channel("write", rank, self._sender.rank)
-            tracker.block(call := tracker.begin((Part(channel, "recv"),)))  # so it is not named
+            # It shows whom it waits for, and stays in its start-up, with the time that that allows.
+            tracker.block(call := tracker.begin((Part(channel, "recv"),), state="loading"))
             try:
                 while is_behind(read_view(self._run_dir), rank):
                     self._mesh.send(self._addresses([rank]), self._passed)
