@@ -20,7 +20,7 @@ Under a global batch, one fault cost the survivors 4 to 8 s on machines, against
 
 A *spare place* is one more microbatch that the schedule is told of. If nobody is lost, it passes zeros through the stages and touches no weight. The first stage comes to it after 6.65 s, and until then the replica can choose to fill it.
 
-- **Idle standbys** look best, and would suit any schedule. But a shadow's checks save 50 s an hour, and an idle replica goes cold. A shadow cannot begin at the news, since its own pipeline is full. Dealing it a part even did harm: it drops its gradient, so it alone needed a whole round. It now gets none if the others' places hold the share.
+- **Idle standbys** look best, and would suit any schedule. But a shadow's checks save 50 s an hour, and an idle replica goes cold. A shadow cannot begin at the news, since its own pipeline is full. Dealing it a part even did harm: it drops its gradient, so it alone needed a whole round. It now gets none if the others' places hold the share. At first that held for late news too, which made the worst case of eight replicas 4.6 s in place of 3.7.
 - **More places** lower the mean and not the worst, and cost the calm steps more than they save. The 1.6 ms is an estimate, of one transfer between stages. No GPU has timed it.
 - **A place before the last microbatch** would keep Megatron's overlapped sum as it is. By our count it delays that microbatch by a whole turn, 0.21 s, in every step.
 - **Our own schedule** could take a microbatch at any moment at no cost, for 0.80 s. It would have to follow Megatron's timers, recomputation and deferred gradients through each release.

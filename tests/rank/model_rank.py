@@ -144,7 +144,7 @@ class Processes:
             case effects.Foresee():
                 hand = copy.copy(shell.hand.content)
                 declines = self.declines and not driver.sender.rank
-                has_dealt = not declines and hand.foresee(effect.members) is not None
+                has_dealt = not declines and bool(hand.foresee(effect.members, effect.has_room))
                 self.reached.update(["foresaw a deal"] * has_dealt)
                 todo += driver.foreseen(effect.view, has_dealt)
                 return replace(shell, hand=Sealed(hand))

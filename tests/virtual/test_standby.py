@@ -87,6 +87,14 @@ def test_a_share_that_is_lost_as_the_step_ends_is_computed_while_the_group_forms
     assert 14 < early <= late + 0.01 < early + 0.2
 
 
+@pytest.mark.parametrize(("kind", "at_s"), [("gpu_fatal", 29.0), ("nic_down", 29.9)])
+def test_a_shadow_takes_a_part_of_a_share_that_is_lost_too_late_for_the_spare_places(kind, at_s):
+    """Each then has a round of one. Without it, one would have a round of two, of 5.9 s."""
+    job = JOB | {"microbatches": 4, "standby": 1}
+    outcome = play(fault(kind, "h3", at_s=at_s), job=job, duration_s=40).outcome
+    assert 13.9 <= max(lengths_s(outcome)) < 15
+
+
 def test_a_standby_that_shares_makes_steps_shorter_until_it_is_needed():
     job = JOB | {"microbatches": 5, "standby": 1}
     outcome = play(DEATH, job=job, duration_s=90).outcome

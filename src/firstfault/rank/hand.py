@@ -118,13 +118,13 @@ class Hand(Struct):
         self.hear(deal := self.deal(said, doubt), own)
         return deal.fits, [*changed, *deal.again]
 
-    def foresee(self, present: tuple[int, ...]) -> Deal | None:
+    def foresee(self, present: tuple[int, ...], has_room: bool = False) -> Deal | None:
         """What comparing would show, unless twins may no longer have their opening shares."""
         self.awaited_load = max(self.awaited_load, self.load_of(1))  # for its own pipeline to drain
         if self.heard or self.has_taken:
             return None
         opening = self.step, self.total, self.members, self.seated
-        said, deal = _foreseen(self.job, self.deals_homes, self.room, opening, present)
+        said, deal = _foreseen(self.job, self.deals_homes, self.room * has_room, opening, present)
         if deal.fits:
             return None
         self.hear(deal, said.get(self.replica) or self.say(True, False))
@@ -132,7 +132,7 @@ class Hand(Struct):
 
     def fill(self, present: tuple[int, ...]) -> Share:
         """Takes the deal that it foresees, if its spare places hold what it gains. Returns that."""
-        if not present or self.foresee(present) is None or self.is_to_count:
+        if not present or self.foresee(present, has_room=True) is None or self.is_to_count:
             return ()
         kept = len(self.share)
         if self.dealt[:kept] != self.share or len(self.dealt) > kept + self.room:

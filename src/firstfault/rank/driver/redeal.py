@@ -26,7 +26,7 @@ class Redeal:
     def __init__(self, script: Script, exchange: Exchange) -> None:
         self._script, self._exchange = script, exchange
         self._is_due, self._asked_in = True, -1  # a view
-        self._agreements = 0
+        self._has_room, self._agreements = False, 0
         self._filling: Reduction | None = None
         self._agreeing: Reduction | None = None
 
@@ -35,7 +35,7 @@ class Redeal:
         return self._filling or self._agreeing
 
     def open(self, settlement: Settlement, routes: Routes, works: bool) -> None:
-        self._is_due = not settlement.has_dealt
+        self._is_due, self._has_room = not settlement.has_dealt, settlement.has_room
         if self._is_due and settlement.has_room and works:
             has_room = self._script.room.promise(routes.view.number, routes.members)
             self._filling = self._agree(routes, has_room)
@@ -52,7 +52,8 @@ class Redeal:
         script = self._script
         if self._is_due and script.has_a_share:
             self._asked_in = routes.view.number
-            self._exchange.effects.append(effects.Foresee(self._asked_in, routes.members))
+            foresee = effects.Foresee(self._asked_in, routes.members, self._has_room)
+            self._exchange.effects.append(foresee)
         self._is_due = False
         if self._agreeing and (result := self._agreeing.advance(self._exchange)):
             self._agreeing = None

@@ -50,7 +50,7 @@ class Claim(Struct, frozen=True, array_like=True):
     checkpoint: Checkpoint | None
     flags: int = 0  # that its last step's vote gave
     held_flags: int = 0  # its own, for the next
-    has_room: bool = False  # it may yet come to spare places in the step that is to be settled on
+    has_room: bool = False  # it may yet come to spare places in the step after its latest sum
     granted_in: int = NOTHING  # the latest view in which its replica has agreed to fill them
     has_dealt: bool = False  # its replica has taken a deal of the next step, or agreed to
 
@@ -133,7 +133,9 @@ def settle(claims: Claims) -> Settlement:
         heard_step=max(claim.heard_step for claim in everyone),
         checkpoint=max((c.checkpoint for c in everyone if c.checkpoint), default=None),
         flags=_flags(everyone, mark),
-        has_room=any(claim.has_room for claim in everyone),
+        has_room=any(
+            claim.has_room and max(claim.at, claim.prepared) == mark for claim in everyone
+        ),
         has_dealt=any(claim.has_dealt and claim.at == mark for claim in everyone),
         granted_in={r: max(each) for r, each in sorted(grants.items()) if len(each) > 1},
     )

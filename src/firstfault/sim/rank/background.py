@@ -63,7 +63,7 @@ class Background:
             case effects.Left() | effects.Overtaken() | effects.Alone() | effects.Fenced():
                 process.answer = effect
             case effects.Foresee():
-                has_dealt = process.batches.foresee(effect.members)
+                has_dealt = process.batches.foresee(effect.members, effect.has_room)
                 process.asked += driver.foreseen(effect.view, has_dealt)
             case effects.Learned():
                 process.changes += 1

@@ -153,8 +153,8 @@ class Batches:
         self.principal = -1 if self.principal in deal.changed else self.principal
         return deal
 
-    def foresee(self, present: tuple[int, ...]) -> bool:
-        if deal := None if self.is_witness else self.hand.foresee(present):
+    def foresee(self, present: tuple[int, ...], has_room: bool) -> bool:
+        if deal := None if self.is_witness else self.hand.foresee(present, has_room):
             self.principal = -1 if self.principal in deal.changed else self.principal
         return deal is not None
 
