@@ -54,12 +54,16 @@ def once(record: Record) -> Iterator[str]:
             yield f"one fatal record on {host} caused verdicts {numbers}"
     answers, left = collections.defaultdict(set), {}  # the roots that a plan left for a later one
     for entry in record.planned:
-        rests = {each["incident"]: each.get("rest", ()) for each in entry.closings}
+        closings = {each["incident"]: each for each in entry.closings}
         for number in filter(record.incidents.get, entry.plan["incidents"]):
-            before, left[number] = left.get(number), rests.get(number, ())
+            its = closings.get(number, {})
+            before, left[number] = left.get(number), set(its.get("rest", ()))
+            if before and not left[number] < before:
+                yield f"a further plan for incident {number} leaves no fewer of its roots"
             for fault in record.named_faults(record.incidents[number]):
                 host = fault["target"]
-                if host not in left[number] and (not before or host in before):
+                is_due = host not in left[number] and (not before or host in before)
+                if is_due or host in (*its.get("aside", ()), *its.get("struck", ())):
                     answers[fault["what"], host, fault["at_s"]].add(entry.plan["epoch"])
     for (what, host, _), epochs in answers.items():
         if len(epochs) > 1:

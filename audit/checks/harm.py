@@ -26,7 +26,7 @@ def closings(record: Record) -> Iterator[str]:
     hows, closed_s, left = collections.defaultdict(list), {}, {}
     for entry in record.entries:
         for closing in entry.closings:
-            if rest := closing.get("rest"):
+            if (rest := closing.get("rest")) and not hows[closing["incident"]]:
                 left[closing["incident"]] = rest
             else:
                 hows[closing["incident"]].append(closing["how"])

@@ -60,7 +60,8 @@ def actions(record: Record) -> Iterator[str]:
     statuses = collections.defaultdict(set)
     for note in record.of("action"):
         statuses[note["body"]["request_id"]].add(note["status"])
-    for name in (name for name in ids if statuses[name.rpartition("/")[2]] == {409}):
+    refused = {name for name, each in statuses.items() if each <= {409, 425}}
+    for name in (name for name in ids if name.rpartition("/")[2] in refused):
         yield f"request {name} was refused, and is in the ledger"
     for note in _committed(record):
         told, request_id = note["answer"]["entry"], note["body"]["request_id"]

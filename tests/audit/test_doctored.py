@@ -119,6 +119,18 @@ LIES = {
         "failure", what="fatal record of another GPU", rank=None
     ),
     "once: epochs [1, 2]": lambda d: d.plan(4, **SECOND_ANSWER),
+    "once: fatal) caused the plans": lambda d: (
+        d.closes(sound.closing() | {"rest": ["h1"]}),
+        d.plan(4, **SECOND_ANSWER, closings=[sound.closing()]),
+    ),
+    "once: (gpu fatal) caused": lambda d: (
+        d.closes(sound.closing() | {"rest": ["h0"]}),
+        d.plan(4, **SECOND_ANSWER),
+    ),
+    "once: leaves no fewer": lambda d: (
+        d.closes(sound.closing() | {"rest": ["h1"]}),
+        d.plan(4, **SECOND_ANSWER, closings=[sound.closing(aside={}) | {"rest": ["h1"]}]),
+    ),
     "once: verdicts [1, 2]": lambda d: d.record(
         3, "Ruling", verdict=d.entry(2)["record"]["verdict"], held="why"
     ),
@@ -155,6 +167,7 @@ LIES = {
     "actions: something else": lambda d: d.last("action")["answer"]["entry"].update(slot=3),
     "actions: in 2 slots": lambda d: d.entry(3).update(request_id="restart/r"),
     "actions: was refused": lambda d: d.change("action", status=409),
+    "actions: refused, and is in": lambda d: d.change("action", status=425),
     "membership: into ['c1']": lambda d: d.retire("c1"),
     "membership: into []": lambda d: d.retire(),
     "membership: for None": lambda d: (d.retire("c0"), d.drop("action")),
@@ -257,6 +270,9 @@ LIES = {
     ),
     "closings: closed as ['confirmed', 'confirmed']": lambda d: d.closes(*[sound.closing()] * 2),
     "closings: incident 1 never closed": lambda d: d.closes(sound.closing() | {"rest": ["h1"]}),
+    "closings: as ['confirmed', 'confirmed']": lambda d: d.closes(
+        sound.closing(), sound.closing() | {"rest": ["h1"]}
+    ),
     "closings: has a fatal record": lambda d: d.closes(sound.closing("replaced")),
     "closings: without being": lambda d: d.closes(sound.closing("replaced", struck=["h0"])),
     "closings: never moved": lambda d: (d.finding(rule="hang"), d.closes(sound.closing("resumed"))),

@@ -2,9 +2,11 @@
 
 import os
 import random
+import ssl
 from collections import defaultdict, deque
 from contextlib import suppress
 
+import httpx
 import msgspec
 import psutil
 import pytest
@@ -214,3 +216,36 @@ def test_acks_come_while_every_decider_is_stopped_and_it_reads_all_later(
         names = cluster.config.names
         cluster.start()
         uvloop.run(scenario())
+
+
+class NoAck(Exception):
+    pass
+
+
+@pytest.mark.processes
+@pytest.mark.xfail(strict=True, raises=NoAck, reason="a post travels by the deciding process")
+def test_a_monitors_fatal_record_is_acknowledged_while_every_decider_is_stopped(tmp_path):
+    def is_acknowledged(host):
+        line = "NVRM: Xid (PCI:0000:3b:00): 79, pid=0, GPU has fallen off the bus."
+        with suppress(httpx.TransportError):
+            return api.post("/events", json={"host": host, "id": host, "lines": [line]}).is_success
+
+    async def scenario():
+        await begin([Host(cluster, name) for name in HOSTS])
+        await until(lambda: is_acknowledged("h0"))
+        (decider := cluster.processes("c0")[0]).suspend()
+        await until(lambda: decider.status() == psutil.STATUS_STOPPED)
+        if not is_acknowledged("h1"):
+            raise NoAck
+
+    with LocalCluster(tmp_path, 1, 1, HOSTS, JOB) as cluster:
+        credentials = cluster.config.credentials
+        token = (credentials / "tokens/operator.token").read_text().strip()
+        with httpx.Client(
+            base_url=f"https://{cluster.config.coordinator('c0').api_address}/v1",
+            verify=ssl.create_default_context(cafile=credentials / "ca.pem"),
+            headers={"Authorization": f"Bearer {token}"},
+            trust_env=False,
+        ) as api:
+            cluster.start()
+            uvloop.run(scenario())

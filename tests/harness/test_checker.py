@@ -123,6 +123,12 @@ def test_a_second_plan_for_an_epoch(sound):
         assert {"epochs", "ledger"} <= broken([*sound, seen.Chosen(end_s, "c1", slot, value)])
 
 
+def test_a_plan_that_acts_on_a_root_and_leaves_it_for_a_later_one(sound):
+    plan = ruling_of(sound)[1].record.plan
+    closings = tuple(replace(each, rest=tuple(each.aside)) for each in plan.closings)
+    assert "epochs" in broken(with_ruling(sound, plan=replace(plan, closings=closings)))
+
+
 def test_a_plan_that_touches_a_bystander(sound):
     plan = replace(ruling_of(sound)[1].record.plan, replicas=(1, 2))
     assert "scope" in broken(with_ruling(sound, plan=plan))

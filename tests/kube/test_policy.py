@@ -191,7 +191,7 @@ def test_a_job_that_allows_no_restart_is_never_restarted(kind):
     del world.pods["h2"]
     assert world.changes() == []
     world.pod("h1", left_s=1)
-    assert not {"start", "evict"} & {str(each).split()[0] for each in world.changes()}
+    assert world.changes() == ([] if "observe_only" in kind else [("r-1", {INTERRUPTED: "true"})])
     world.status = replace(world.status, condition="ended", ended="terminated")
     assert world.picture.exit_status == 1 and "start" not in world.changes()
 

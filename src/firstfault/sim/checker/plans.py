@@ -48,6 +48,8 @@ def _each_root_is_answered_once(run: Run) -> Iterator[str]:
             rest, acted_on = (set(its.rest), {*its.aside, *its.struck}) if its else (set(), set())
             if number in left and not (rest < left[number] and acted_on <= left[number]):
                 yield f"a root of verdict {number} was answered again in epoch {plan.epoch}"
+            if rest & acted_on:
+                yield f"epoch {plan.epoch} answers a root of verdict {number}, and leaves it too"
             left[number] = rest
 
 

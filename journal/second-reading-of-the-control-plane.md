@@ -1,0 +1,35 @@
+# A second reading of the tests and checks that changed with the control plane
+
+By a model that wrote none of the change. Each check that was made stricter has a new lie in `test_doctored.py` or
+`harness/test_checker.py`, which the looser form let pass.
+
+| What changed | As strict as before? |
+|---|---|
+| The audit's `once` allows each root one plan, and not each verdict | No. A later plan could set aside a root that the first had answered, or leave the very same roots again, and a plan could act on a root that it said it left. All three fail now |
+| The simulator's `epochs`, likewise | No, in the last of those ways. It fails now |
+| The audit's `closings` passes over a closing that leaves some roots | No. It passed over one that came after the incident had closed. That counts as a second closing now |
+| The audit accepts status 425 | No. A request that had only such refusals could be in the ledger. `actions` now treats 425 as it does 409 |
+| `kube/test_policy.py`: a deleted pod of a job that allows no restart | No. It excluded two changes, where it had listed all. It lists all again |
+| `stops.py`: an admission ends a stop's excuse | Stricter. Slow shadows and starved agents are judged as before |
+| `run.py`: `recomputed` follows a rollback into an earlier lineage | Yes. The states are still compared with those of the batches alone |
+| `liveness.py`: `gaps` | Yes. It only says more of what was not checked |
+| The verifier's cached `places` and `heard` | Yes. The values are the same |
+| `test_shell.py` freezes the keeper, and not the deciding process | Yes. The keeper is now the part that acknowledges, and `test_keeper.py` stops the other |
+| `test_orders.py`: 5 s between records, and an amendment for an agent that is far behind | Yes. It must still end with the ledger's whole view, and new tests have the close records |
+| `test_snapshots.py` leaves out `_regroups` and `departures` | Yes. Both are new, and hold only times |
+| `test_switches.py`, `test_follow_drains.py` | Yes. Both compare whole values |
+
+## What was tried on real processes
+
+Three coordinators took batches from the agent's outbox, each withheld from one of them for 3 s, and a monitor's fatal records.
+One coordinator was killed, or given an empty, restored, torn or unwritable disk, while another's keeper, front or deciding process
+was stopped. After each repair, every acknowledged batch and post was on a majority's disks. At the end it was on all, and every
+coordinator held each fatal record against its host.
+
+## Left open
+
+- **A CUDA error on every rank names the first hosts to tell of it.** With 320 hosts that died over 0.5 s, 14 to 57 sound ones were named
+  and replaced, before and after this change. A death of a device is judged at once, and only one that is already seen to be shared waits.
+  To mend it, every such death must wait a moment, which would slow the verdict on a lone broken GPU. That was not tried.
+  `decider/test_shared_device_errors.py` shows it.
+- **A monitor's post waits for the deciding process.** `test_keeper.py` shows it.
