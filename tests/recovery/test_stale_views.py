@@ -98,3 +98,13 @@ def test_a_rack_that_has_returned_stays_in_though_two_coordinators_have_yet_to_r
         played = real_timings.play(dark, job=job, timing=timing, duration_s=80)
     assert sorted(replica for each in played.sit_outs for replica in each) == [2, 3]
     assert (played.plans, played.outcome.final.replicas) == ([], 6)
+
+
+@pytest.mark.parametrize(("kind", "target"), [("switch_down", "rack1"), ("gpu_hang", "h5")])
+def test_a_short_outage_whose_end_has_yet_to_be_read_is_not_said_to_have_lasted(kind, target):
+    job = {"tp": 1, "pp": 2, "dp": 6, "spares": 6, "hosts_per_rack": 4, "coordinators": 5}
+    with behind(30.0, from_s=42.0):
+        timing = {"step_s": 4.0, "resync_s": 8.0}
+        short = fault(kind, target, at_s=23.0, for_s=20)
+        played = real_timings.play(short, job=job, timing=timing, duration_s=130)
+    assert (len(played.answers), played.paged, played.plans) == (1, [], [])

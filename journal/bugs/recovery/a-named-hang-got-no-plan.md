@@ -11,8 +11,9 @@ In virtual time, reports that are 12 s late are enough, where no host relays the
 
 **Fix.** The verdict has shown that a twin got past the point. So if the rules cannot time the root, the hang stands once the host's
 heartbeats show that the rank has not moved since, for the whole stall limit, and its replica is still out. Where the rules do see
-the root, they decide as before. The plan follows the record that the root has lasted, which is 54 s after the verdict at the
-latest. In those runs it came 59 to 68 s after the hang, where it had not come in 147 s.
+the root, they decide as before. The plan follows the record that the root has lasted, which needs a
+coordinator to have read 54 s past the verdict. In virtual time it came 65 s after the hang with late reports, and up to 82 s
+after it where coordinators were behind. It had not come in 147 s.
 
 **Tests.** `tests/virtual/test_unmoved.py`.
 
