@@ -77,13 +77,27 @@ With no fault they take 40.0 s, or 44.6 s if uneven. So a burst gains nothing fr
 
 These leave out the rejoin. Megatron's calm step took 2.264 s before and 2.279 s with two empty places, in one run each on a busy machine. Its weights ended within 2e-5 of Megatron's own under torchrun, in float32. With dropout, they were within 6e-8 of a run that had one replica and no fault.
 
+## On machines
+
+Each is one fault, in the steps with a new view, and so with its rejoin.
+
+| Lost, s | 24,576 ranks | 131,072 ranks |
+|---|---|---|
+| Before: a dead GPU or host | 4.0 to 5.2 | 4.8, 5.2 |
+| A dead GPU, 3 to 4 s into the step | 0.60 | 0.90 |
+| A dead host, about 5 s into it, whose news just missed the place | 3.64 | 3.95 |
+
+At 131,072 ranks the joiner's step had taken 1.5 s longer than a calm one. A profile showed that a fifth of a pack's samples went on listing a new group's ranks and choosing a twin to ask, both of which grew with the replicas. Neither does now, and the step takes 0.5 s longer. The control plane changed between those runs too, so that gain is not this change's alone.
+
+Goodput also rose by half a point for no change in the product: [the simulator's charge for the checks](what-a-simulated-rank-pays.md) was out of date.
+
 ## What stands in the way
 
 | What | The measurement |
 |---|---|
 | News in the last third of a step | It costs 3.3 s in every row above. The worst adds a dead host's 0.9 s of detection |
-| The news itself | On machines a regroup settled 0.8 s after the sit-out at 24,576 ranks, and 1.1 to 1.4 s after it at 131,072. Each second moves a tenth of the faults past the place, which adds 0.31 s to the mean |
-| The joiner's step, on machines | It took 0.3 s longer than a calm one, and under a global batch 1.0 s, or 1.5 s at 131,072 ranks. Virtual time gives 0.12 s. We take the rest for the simulator's: packed ranks are already 0.4 to 0.9 s late at a step's end, of which they may make up 0.75, and the new group and the comparing of shares add bursts. That is not proved. Listing a group's ranks and choosing a twin were a fifth of a pack's samples at 1,024 replicas, and no longer grow with the job |
+| The news itself | The agreement follows the job's claims, and so the last host's view, though not the new group. On machines a dead host's view had reached 90% of the hosts after 1.3 to 1.4 s. Each second moves a tenth of the faults past the place, which adds 0.31 s to the mean. Agreeing on the view alone might save 0.2 to 0.5 s of that wait. It was not built: only the claims show that no replica has guessed in an earlier view, and that all of a replica's ranks are in one step |
+| The joiner's step, on machines | It takes 0.3 s longer than a calm one, or 0.5 s at 131,072 ranks, where virtual time gives 0.12. We take the rest for the simulator's: packed ranks are already 0.4 to 0.9 s late at a step's end, and the new group and the comparing of shares add bursts. That is not proved |
 | A real joiner's weights | An estimated 0.96 s, for which the others wait, and which lost time leaves out. A joiner with an empty first share would hide it, but its first step is also its test |
 | Forty faults at once | The 40 shares are 8 more microbatches each, which no place holds. That round takes 4.8 s, against a limit of 1.7 |
 
