@@ -219,3 +219,14 @@ def test_an_export_is_whole_at_every_line_of_the_next_and_the_latest_stands(tmp_
             break
         assert exported(root) == 2 and len([*root.glob("export/firstfault-*")]) == 1
     assert line > 20 and exported(root) == 1
+
+
+@pytest.mark.parametrize("odd", [None, "final", float("inf"), torch.arange(3)], ids=repr)
+def test_a_folder_whose_step_is_no_number_serves_if_the_script_gives_one(tmp_path, odd):
+    identities = []
+    for name, step in ("odd", odd), ("plain", 40):
+        dcp.save({"meta": {"global_step": step}}, checkpoint_id=tmp_path / name)
+        start = foreign(tmp_path / name, step=0)
+        assert start.course().step == 0
+        identities.append(start.identity)
+    assert identities[0] != identities[1]

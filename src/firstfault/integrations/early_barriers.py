@@ -5,6 +5,7 @@ other is, over the ranks' own connections. A rank that has since joined the job 
 message has to arrive. Connections are open only within a barrier, since the script may fork.
 """
 
+import atexit
 import os
 import time
 from collections.abc import Callable, Iterable
@@ -20,7 +21,7 @@ from firstfault.rank.routes import Address, address
 from firstfault.rank.run_folder import Assignment, read_job, read_view
 from firstfault.rank.watch.publisher import publisher
 from firstfault.rank.watch.tracker import Part
-from firstfault.torch.loop.roll import FIRST_LOOK_S, LATENESS
+from firstfault.torch.loop.roll import FIRST_LOOK_S, LATENESS, SILENCE_S
 from firstfault.torch.transport.mesh import Mesh, Message, sender_of
 from firstfault.torch.transport.notes import HowFar, Passed
 
@@ -31,8 +32,16 @@ _numbers = count(step=2)
 
 def barrier() -> None:
     seat, number = Assignment.from_environment(), next(_numbers)
-    if not read_view(Path(seat.run_dir)).under_way:  # or all have been here
+    if not (view := read_view(Path(seat.run_dir))).under_way:  # or all have been here
+        if not number and seat.generation == view.first_epoch:
+            atexit.register(_finish_unless_joined)
         _Barrier(seat, number).run()
+
+
+def _finish_unless_joined() -> None:
+    """A script may only prepare data. Once a rank has shown a wait, status 0 alone is a failure."""
+    if not publisher().is_handed_over:
+        publisher().tracker.leave("finished")
 
 
 class _Barrier:
@@ -51,13 +60,20 @@ class _Barrier:
         try:
             if self._sender.rank == first:
                 self._await(rest, self._arrived, lambda view, replica: view.trains(replica))
-                self._passed = Passed(self._sender, self._released)
-                self._mesh.send(self._addresses(self._heard), self._passed)
-                self._mesh.flush()
+                self._tell_of_release(waiters := list(self._heard))
+                # It may answer nobody for long, or exit. A waiter's own answer may be lost too.
+                until_s = time.monotonic() + SILENCE_S
+                self._await(waiters, self._released, lambda *_: time.monotonic() < until_s)
             else:  # also for its replacement, which does its work again
                 self._await([first], self._released, lambda view, it: it not in view.parked)
+                self._tell_of_release([first])
         finally:
             self._mesh.close()
+
+    def _tell_of_release(self, ranks: list[int]) -> None:
+        self._passed = Passed(self._sender, self._released)
+        self._mesh.send(self._addresses(ranks), self._passed)
+        self._mesh.flush()
 
     def _await(
         self, ranks: list[int], moment: tuple[int, int], is_awaited: Callable[[View, int], bool]

@@ -29,6 +29,7 @@ class Publisher:
         assignment = Assignment.from_environment()
         self.rank, self.ranks, self.lineage = 0, 1, 0
         self._board: int | None = None
+        self.is_handed_over = False
         self._writes = self._has_given_up = self._has_other_hosts = False
         start = Progress(0, 0, 0, "loading", (), {}, time.monotonic())
         if _has_an_agent(assignment):
@@ -75,6 +76,7 @@ class Publisher:
         """For `firstfault.torch`, whose default world is one replica. It adds to each position."""
         self.claim()
         self.world, self._pass_on, self._is_the_rank = world, pass_on, True
+        self.is_handed_over = True
 
     def _on_script_end(self) -> None:
         if self._writes and isinstance(getattr(sys, "last_value", None), Exception):

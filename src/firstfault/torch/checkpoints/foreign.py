@@ -87,8 +87,17 @@ class Foreign:
     def identity(self) -> str:
         """Only its step for another program's folder, which a script may convert at each start."""
         saved = self._saved
-        is_an_export = saved.data != Path(self._start.folder) and _ANY_DATA.match(saved.data.name)
-        return saved.data.name if is_an_export else str(self._number(_STEP_KEYS))
+        if saved.data != Path(self._start.folder) and _ANY_DATA.match(saved.data.name):
+            return saved.data.name
+        try:
+            return str(self._number(_STEP_KEYS))
+        except (
+            TypeError,
+            ValueError,
+            OverflowError,
+            RuntimeError,
+        ):  # no number, so `step` is given
+            return "None"
 
     def course(self) -> Course:
         """At the end of no loop in particular, until `Start` has seen the script's."""
