@@ -277,3 +277,8 @@ So machines were busy, and the work is to give the coordinator less to do for ea
 
 4. With a keeper for the urgent lane, one record for a host's deaths, rounds of orders and spare places in a pipeline, what do the same runs show?
 5. Does the keeper lose nothing through lost disks and a loss of power, under storms of ten times the size (`coordinator-outages`)?
+
+## The last questions
+
+6. Over thirty faults of a fleet's mix, at 131,072 ranks and at 24,576 with and without a global batch, what do the survivors lose, and what is the goodput? Is every verdict true and in time?
+7. Do the five scenarios at the limits hold on the finished code, `network-outages` among them?
