@@ -278,6 +278,113 @@ So machines were busy, and the work is to give the coordinator less to do for ea
 4. With a keeper for the urgent lane, one record for a host's deaths, rounds of orders and spare places in a pipeline, what do the same runs show?
 5. Does the keeper lose nothing through lost disks and a loss of power, under storms of ten times the size (`coordinator-outages`)?
 
+## After the large changes
+
+These ran once each on `dd476d06`, on machines like the first runs' but not the same ones. Less of their time was stolen, which flatters the CPU figures. Every check that was on held,
+no host was named twice, no sound replica sat out, and none of 96 million acknowledged events was lost.
+
+| | Before | After | Target |
+|---|---|---|---|
+| Forty faults: the last dead host or port is named; the last hang | 11.4; 14.7 | 6.5; 11.1 | 6; 15 |
+| The survivors lose, in the faults' step; in all | 10.8; 22.9 | 5.0; 17.4 | 8 |
+| Urgent acknowledgements then, slowest 1% | 2.4 | 0.2 | 1 |
+| Every rank raises, at 24,576 ranks: verdict; plan | 0.3; 15.2 | 0.15; 3.6 | 3; 5 |
+| At 131,072 ranks | 3.3; none in 146 | 1.1; 17.1 | 3; 5 |
+| Urgent acknowledgements then, slowest 1% | 156 | 4.9 to 5.8 | 1 |
+| A dark pod of 1,024 hosts is named | Never | 7.1 | 10 |
+| A coordinator of 16,384 hosts in a calm, cores | About 3 | 1.2 to 1.7 | 2 |
+| A dead GPU early in a step, under a global batch, costs at 131,072 ranks | 4.8 | 0.9 | 1.5 |
+| A dead host in the middle of a step, at 24,576 ranks | 6.3 | 3.6 | 1.5 |
+
+`coordinator-outages` named its hosts in 0.1 and 3.6 s through lost disks. After all five coordinators had lost power, the two faults of that time were named 9 s after their return.
+`whole-job` now has its rollback, 0.2 s after the request.
+
+### 131,072 ranks
+
+The slowest acknowledgements are those of the dark pod, which could reach nobody. Its "plan" and "rejoin" are those of the later full restart.
+
+**Faults, in seconds**
+
+| Fault | Into its step | Named | Back | Replica-steps dropped | Lost | Lateness taken off that | Lost in steps with a new view | Limit |
+|---|---|---|---|---|---|---|---|---|
+| gpu | 3.7 | 0.35 | 37.28 | 0 | 0.96 | 0.00 | 0.90 | 0.33 |
+| host | 4.8 | 3.70 | 89.91 | 0 | 4.62 | 0.00 | 3.95 | 0.33 |
+| pod | 9.2 | 7.06 | 226.96 | 60 | 5.95 | 0.00 | 5.86 | 0.47 |
+| hang | 8.2 | 11.40 | 82.69 | 183 | 11.16 | 0.00 | 8.63 | 0.44 |
+| raise | -0.0 | 1.14 | 69.01 | 0 | 69.77 | 0.00 | 58.91 | 0.33 |
+
+**Seconds until half, 90% and all had finished (and the limit)**
+
+| Phase | gpu_fatal (1) | host_crash (1) | switch_down (1) | gpu_hang (1) | common_cause (1) |
+|---|---|---|---|---|---|
+| symptom | 0.28, 0.38, 0.68 (0.00) | 1.17, 1.29, 1.62 (0.00) | 1.04, 1.16, 1.51 (0.00) | 2.98, 3.12, 3.43 (0.00) | 0.31, 0.45, 0.62 (0.00) |
+| detection | 0.06, 0.06, 0.06 (0.00) | 0.98, 0.98, 0.98 (0.00) | 0.87, 0.87, 0.87 (0.00) | 2.79, 2.79, 2.79 (1.00) | 0.04, 0.04, 0.04 (0.00) |
+| sit-out | 0.44, 0.49, 0.49 (0.00) | 1.21, 1.30, 1.30 (0.00) | 1.53, 1.62, 1.62 (0.00) | 3.19, 3.26, 3.26 (1.00) | 0.25, 0.49, 0.49 (0.00) |
+| view delivered | 0.43, 0.57, 1.43 (0.00) | 1.26, 1.42, 1.88 (0.00) | 1.10, 1.30, 41.64 (0.00) | 3.05, 3.19, 3.74 (1.00) | 0.91, 1.38, 3.70 (0.00) |
+| regroup | 1.35, 1.44, 1.59 (0.70) | 2.21, 2.46, 2.59 (0.70) | 2.67, 2.80, 46.02 (0.70) | 4.14, 4.23, 4.34 (1.70) | 59.20, 59.25, 59.44 (0.70) |
+| step committed | 6.83, 6.93, 7.05 (6.49) | 9.08, 9.13, 9.24 (5.46) | 6.83, 6.88, 6.98 (1.15) | 7.64, 7.70, 7.84 (2.15) | 69.07, 69.14, 69.35 (10.21) |
+| verdict | 0.44, 0.49, 0.49 (0.00) | 3.76, 3.79, 3.79 (0.00) | 7.22, 7.67, 7.67 (0.00) | 11.63, 11.73, 11.73 (1.00) | 1.24, 1.44, 1.44 (0.00) |
+| plan | 0.44, 0.49, 0.49 (0.00) | 50.72, 50.97, 50.97 (0.00) | 175.33, 175.78, 175.78 (0.00) | 51.22, 51.23, 51.23 (1.00) | 17.39, 17.83, 17.83 (0.00) |
+| storm acknowledged | 62.12, 63.81, 64.39 (60.00) | - | 62.91, 64.52, 65.08 (60.00) | - | 62.25, 63.75, 64.27 (60.00) |
+| restart | 0.20, 0.23, 0.23 (0.00) | 50.65, 50.66, 50.66 (0.00) | 175.58, 175.98, 177.50 (0.00) | 51.06, 51.07, 51.08 (1.00) | 17.64, 18.04, 19.56 (0.00) |
+| rejoin | 37.29, 37.33, 37.35 (30.00) | 89.94, 89.94, 89.94 (30.00) | 227.01, 227.08, 227.29 (30.00) | 82.69, 82.72, 82.75 (31.00) | 69.07, 69.14, 69.35 (30.00) |
+
+**Single requests, in ms**
+
+|  | Count | Typical | Slowest 1% | Worst |
+|---|---|---|---|---|
+| An urgent batch is acknowledged | 135,025 | 2,435 | 38,968 | 38,968 |
+| A bulk batch is acknowledged | 1,326,363 | 152 | 2,896 | 11,585 |
+| The simulator wakes a rank late by | 9,792,594 | 2 | 27 | 609 |
+| The simulator wakes an agent late by | 18,164,855 | 1 | 32 | 2,896 |
+| A packed rank begins a step late by, and makes up | 653,480 | 362 | 861 | 861 |
+| A step with no new view | 28 | 10,093 | 10,758 | 10,758 |
+
+**What ranks did in a step, in seconds**
+
+|  | No new view | gpu_fatal | host_crash | switch_down | gpu_hang | common_cause |
+|---|---|---|---|---|---|---|
+| Computing | 10.017 | 8.826 | 8.969 | 11.810 | 9.872 | 23.909 |
+| Sending gradients | 0.200 | 0.185 | 0.213 | 0.428 | 0.267 | 0.195 |
+| Waiting for its own replica | 0.573 | 0.693 | 0.861 | 1.110 | 0.590 | 0.716 |
+| Waiting for twins' gradients | 0.168 | 0.415 | 3.284 | 0.948 | 3.631 | 0.338 |
+| Forming a group | 0.000 | 0.000 | 0.000 | 0.000 | 0.333 | 0.000 |
+| Waiting for the vote | 0.247 | 0.390 | 0.265 | 0.217 | 0.260 | 0.321 |
+| Other waits | 0.368 | 0.000 | 0.186 | 1.465 | 0.784 | 5.321 |
+
+**What machines did until 90% had stepped (and at other times)**
+
+| Machines of | Computing | In the kernel, mostly sending | Waiting for the disk | Stolen | Idle |
+|---|---|---|---|---|---|
+| Hosts | 19.0% (15.8%) | 8.9% (6.8%) | 0.1% (0.0%) | 2.2% (1.9%) | 69.7% (75.5%) |
+| Coordinators | 35.2% (20.3%) | 27.8% (24.2%) | 0.4% (0.2%) | 1.3% (0.7%) | 35.3% (54.7%) |
+
+**Cores that each machine's processes used**
+
+| Role | In faults | At other times | Most | Queued for a core, in faults | CPU s |
+|---|---|---|---|---|---|
+| agents | 1.24 | 0.86 | 6.27 | 0.23 | 27,092 |
+| decider | 0.68 | 0.35 | 1.00 | 0.07 | 1,005 |
+| each of 4 fronts | 0.35 | 0.27 | 0.99 | 0.10 | 681 |
+| each of 4 gateways | 0.11 | 0.06 | 0.86 | 0.06 | 179 |
+| keeper | 0.10 | 0.02 | 0.75 | 0.05 | 80 |
+| API | 0.04 | 0.06 | 1.04 | 0.01 | 133 |
+| ranks | 0.46 | 0.52 | 4.43 | 0.13 | 14,540 |
+
+**The last tenth of the hosts**
+
+| Phase | On the slowest tenth of the machines | Their machines' slowness | Their machines were busy (all were) | Of the loud hosts, among them |
+|---|---|---|---|---|
+| symptom | 16% | 1.06 | 65% (63%) | 7% |
+| view delivered | 26% | 1.12 | 53% (42%) | 14% |
+| regroup | 13% | 1.04 | 39% (37%) | 13% |
+| step committed | 17% | 1.06 | 40% (34%) | 12% |
+| storm acknowledged | 11% | 1.02 | 23% (22%) | 19% |
+| restart | 15% | 1.08 | 31% (37%) | 3% |
+| rejoin | 11% | 1.04 | 38% (33%) | 4% |
+
+**Machines now mostly wait, except when every rank raises.** Then 97,000 urgent batches came in 20 s, six from each host, and the fronts were full. The deciders knew of all the deaths only after 11.7 s.
+
 ## The last questions
 
 6. Over thirty faults of a fleet's mix, at 131,072 ranks and at 24,576 with and without a global batch, what do the survivors lose, and what is the goodput? Is every verdict true and in time?
