@@ -40,6 +40,7 @@ def test_a_restart_loads_what_its_plan_names_whatever_the_old_ranks_save_and_pru
         site.agents[host].send_signal(signal.SIGSTOP)  # its rank trains on, and hears nothing
     saves_again(site, 4)
     site.command("evict", *site.hosts, "--yes", "--wait", 0)
+    site.until("its plan, which waits for a save", lambda: site.status()["epoch"] == 1)
     planned = site.status()["checkpoint_step"]
     saves_again(site, 4)
     gate.touch()
