@@ -217,8 +217,10 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [`job.sampler` resumed with another batch size](checkpoints/a-sampler-resumed-with-another-size.md)
 - [A job with a sharded optimizer was refused its own export](checkpoints/a-sharded-optimizer-was-refused-its-own-export.md)
 - [On slow storage the sound writer sat out](checkpoints/a-slow-folder-dropped-the-writer.md)
+- [A step that was no number crashed `start_from`](checkpoints/a-step-that-was-no-number-crashed-start-from.md)
 - [A stop exported weights that were not finite](checkpoints/a-stop-exported-weights-that-were-not-finite.md)
 - [A `stop` that SIGTERM cut short reported success](checkpoints/a-terminated-stop-reported-success.md)
+- [A test read a plan's checkpoint before the plan was made](checkpoints/a-test-read-a-plan-before-it-was-made.md)
 - [A replacement's write returned too soon](checkpoints/a-write-returned-too-soon.md)
 - [A write that closed its file failed](checkpoints/a-write-that-closed-its-file-failed.md)
 - [A write was dropped in silence](checkpoints/a-write-was-dropped-in-silence.md)
@@ -557,6 +559,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [An outage that hosts shared counted as each one's own](recovery/a-shared-outage-counted-against-each-host.md)
 - [That an outage was shared was forgotten before its plan](recovery/a-shared-outage-was-forgotten.md)
 - [Sitting out a short freeze can drop more training than waiting](recovery/a-short-freeze-in-a-small-job.md)
+- [A short outage was said to have lasted](recovery/a-short-outage-was-said-to-have-lasted.md)
 - [A shrink never came if a step took over 3 s](recovery/a-shrink-never-came.md)
 - [A shrink waited for ever for a parked replica](recovery/a-shrink-waited-for-a-parked-replica.md)
 - [An outage of the whole site drained the first host to boot](recovery/a-site-wide-outage-drained-the-first-to-boot.md)
@@ -813,6 +816,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A pause restarted a replica whose sampler drew from a tracked generator](training/a-sampler-taken-for-the-scripts-generator.md)
 - [Hand-written schedulers lost their numbers](training/a-schedulers-numbers-were-lost.md)
 - [A restart was refused for a score that is always set before it is used](training/a-score-that-is-set-before-it-is-used-was-refused.md)
+- [A script that only prepared data failed](training/a-script-that-only-prepared-data-failed.md)
 - [A model with a TorchScript part could not train](training/a-scripted-module-could-not-train.md)
 - [A search of the heap broke a data set's thread](training/a-search-of-the-heap-broke-a-thread.md)
 - [A second loop of `job.begin` trained nothing](training/a-second-begin-trained-nothing.md)
@@ -870,6 +874,8 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [`on_after_backward` saw one replica's gradient](training/after-backward-saw-one-gradient.md)
 - [A variable that was set in every step was refused after a restart](training/alternating-heads-refused.md)
 - [A batch whose keys are attributes crashed its stream](training/an-attribute-dict-could-not-be-copied.md)
+- [An early barrier ended a rank's start-up](training/an-early-barrier-ended-a-ranks-start-up.md)
+- [An early barrier's release was lost](training/an-early-barriers-release-was-lost.md)
 - [An edit reached a share's earlier batches](training/an-edit-reached-earlier-batches.md)
 - [An empty share crashed a `GradScaler`](training/an-empty-share-crashed-a-scaler.md)
 - [A pass that had ended was read again under the next epoch's weights](training/an-ended-pass-was-read-again.md)
