@@ -24,7 +24,11 @@ By a model that wrote none of the change. Each check that was made stricter has 
 Three coordinators took batches from the agent's outbox, each withheld from one of them for 3 s, and a monitor's fatal records.
 One coordinator was killed, or given an empty, restored, torn or unwritable disk, while another's keeper, front or deciding process
 was stopped. After each repair, every acknowledged batch and post was on a majority's disks. At the end it was on all, and every
-coordinator held each fatal record against its host.
+coordinator held each fatal record against its host. That was two runs, with 3,886 batches, 94 posts and 112 fatal records.
+
+With events kept for 40 s, and coordinators that were away, restarted and restored, none of 546 copies was deleted earlier. Folders that
+0.4.0 wrote open whole, and their four bundles replay to the same bytes. In a job of 640 stand-in hosts, three fatal records just after a
+crowd of deaths named those three hosts alone, and every host ended with the last plan.
 
 ## Left open
 
