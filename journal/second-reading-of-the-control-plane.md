@@ -18,6 +18,8 @@ By a model that wrote none of the change. Each check that was made stricter has 
 | `test_orders.py`: 5 s between records, and an amendment for an agent that is far behind | Yes. It must still end with the ledger's whole view, and new tests have the close records |
 | `test_snapshots.py` leaves out `_regroups` and `departures` | Yes. Both are new, and hold only times |
 | `test_switches.py`, `test_follow_drains.py` | Yes. Both compare whole values |
+| `site/test_checkpoints.py` waits for the plan before it reads its step | Yes. The old ranks still save four times after that reading, and the new ones must begin at the step that was read |
+| `recovery/unmoved.py`, a new way to a plan | It is no test, and was only read. It needs a hang that was already named, its replica out, and heartbeats that show the same rank still for the whole stall limit. No way to a wrong plan was found, beyond the cost that its own entry gives |
 
 ## What was tried on real processes
 
