@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from firstfault.agent.core.contract import Spool
 from firstfault.job.view import View
+from firstfault.wire.messages import Ask
 from tests.agent.driver import JOB, Driver, orders
 
 RANKS = range(8)
@@ -117,3 +118,14 @@ def test_the_hosts_of_a_large_job_do_not_all_report_that_they_have_restarted(hos
     driver.wait(5.0)
     assert (driver.beat.duties[0].generation, driver.beat.untold) == (1, "")
     assert [event.kind for event in driver.events()] == reports
+
+
+def test_a_dead_host_reports_in_a_new_view_only_if_it_is_asked():
+    driver = training()
+    die(driver, RANKS)
+    driver.do("on_message", "c0", orders(2, View(number=1, regroup=1), job=driver.job))
+    driver.wait(70.0)
+    assert urgent_batches(driver) == 1
+    driver.do("on_message", "c0", Ask(report=True))
+    driver.wait(0.1)
+    assert [shot.view for shot in driver.snapshots()] == [0, 1]

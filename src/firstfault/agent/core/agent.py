@@ -563,6 +563,8 @@ class Agent:
             beside = (p for p in self._supervisor.current if p.replica == process.replica)
             living = [p.progress for p in beside if not (p.ended or p.has_raised)]
             raised = sum(at.raised_at_s is not None for at in living)
+            if ending.cause != "device":  # whose other ranks then get no record
+                self._reporter.died_in = process.generation
             part = process.replica, process.generation
             self._deaths.add(process.rank, part, ending, len(living), raised, now.mono_s)
             self._record(self._deaths.take(now.mono_s), now)

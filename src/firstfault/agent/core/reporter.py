@@ -80,6 +80,7 @@ class Reporter:
         self.pace = pace
         self.noted: NotedRecord | None = None
         self.awaits_a_record = False  # of deaths, whose snapshot will tell of every stall here
+        self.died_in = -1  # the latest generation with a record of a death
         self._wanted = ""
         self._turn_at_s = inf  # for a routine report
         self._asked = False
@@ -127,9 +128,8 @@ class Reporter:
 
     def look(self, now_s: float) -> None:
         kind, is_followed = self._stillness.look(now_s), self.is_followed(now_s)
-        is_left_to_it = self.awaits_a_record and now_s >= self._watched_until_s
-        if is_followed and (kind or self.untold) and not is_left_to_it:
-            self.want(kind or "stall")
+        if is_followed and (kind or self.untold):
+            self._want_unless_dead(kind or "stall", now_s)
         current = self._supervisor.current
         if self._told and current and not self._stillness.any_stalled:
             if self._told_only_of_the_dead():
@@ -158,7 +158,17 @@ class Reporter:
         if self._settled_at_s <= now_s:
             self._settled_at_s = inf
             if is_followed and self._stillness.any_stalled:
-                self.want("stall")
+                self._want_unless_dead("stall", now_s)
+
+    def _want_unless_dead(self, kind: str, now_s: float) -> None:
+        """In a large job, the records of their deaths speak for ranks until a coordinator asks."""
+        current = self._supervisor.current
+        all_died = all(p.ended == "crashed" and p.generation == self.died_in for p in current)
+        is_spoken_for = self.awaits_a_record or (current and all_died and not self.pace.pushes)
+        if is_spoken_for and now_s >= self._watched_until_s:
+            self._reported_spots = None
+        else:
+            self.want(kind)
 
     def want(self, kind: str) -> None:
         if self._wanted != "stall":
