@@ -210,6 +210,15 @@ These twenty decisions shape the product most.
 - [Putting the simulator's checks back](strict-checks-again.md)
 - [Work that is kept only in history](work-that-is-kept-in-history.md)
 - [A second reading of changed checks, ended rows and deletions](a-second-reading.md)
+- [A second reading of the promises](second-reading-of-the-promises.md)
+- [A second reading of the last changes](second-reading-of-the-last-changes.md)
+- [A second reading of the tests and checks that changed with the control plane](second-reading-of-the-control-plane.md)
+- [A second reading of the adapters' changed tests](second-reading-of-the-adapters-tests.md)
+- [A second reading of the tests and checks that changed with the step](second-reading-of-steps.md)
+- [A second reading of changed tests: plans, and the checker](second-reading-of-plans-and-the-checker.md)
+- [A second reading of the changed tests of folders, meetings and spare places](second-reading-of-folders-meetings-and-spare-places.md)
+- [A second reading of the tests that changed with exports and the checkpoint folder](second-reading-of-exports-and-the-folder.md)
+- [A second reading of `analyze`'s changed keys and tests](second-reading-of-analyzes-keys.md)
 - [A last reading of 0.4.0](a-last-reading-of-0.4.0.md)
 - [The last outside test of 0.4.0](the-last-outside-test-of-0.4.0.md)
 - [An outside test of slices, planned work and frameworks](an-outside-test-of-slices-and-planned-work.md)
@@ -217,6 +226,14 @@ These twenty decisions shape the product most.
 ## Runs at full size
 
 - [Where the time goes](where-the-time-goes.md)
+- [Where the time goes at the limits](where-the-time-goes-at-the-limits.md)
+- [What an edit of a gradient means under a global batch](rounds-of-one-batch.md)
+- [One check for every plan, and one queue of planned work](one-check-for-every-plan.md)
+- [An error at second hand is a lead](errors-at-second-hand.md)
+- [Counting a storm](counting-a-storm.md)
+- [A framework's script gets real collectives between steps](collectives-between-steps.md)
+- [Checks that can fail](checks-that-can-fail.md)
+- [An export carries its phase](an-export-carries-its-phase.md)
 - [The largest job once more](the-largest-job-once-more.md)
 - [Timing 0.4.0 beside earlier commits](timing-0.4.0-beside-earlier-commits.md)
 - [The simulator's CPU](the-simulators-cpu.md)
