@@ -1,5 +1,6 @@
 """Sums that begin in the backward pass give the mean, whatever each twin does after it."""
 
+import gc
 import random
 import threading
 from contextlib import nullcontext
@@ -104,6 +105,26 @@ def job(request, monkeypatch):
     job.form()
     yield job
     job.end()
+
+
+def test_early_sums_leave_the_collector_nothing_to_trace_for_each_weight(job, monkeypatch):
+    def traced():
+        gc.collect()
+        return sum(type(each) is not torch.Tensor for each in gc.get_objects())
+
+    monkeypatch.setattr(buckets, "BUCKET_BYTES", 1 << 20)
+    for twin in job:
+        twin.weights = [torch.zeros(2, requires_grad=True) for _ in range(300)]
+        for weight in twin.weights:
+            weight.register_post_accumulate_grad_hook(twin.averager.after_backward)
+    job.plain_step()
+    before = traced()
+    for twin in job:
+        twin.begin()
+        twin.backward()
+    assert all(bucket.sent for twin in job for bucket in twin.averager._buckets._buckets)
+    assert traced() - before < 300
+    job.reduce_and_check()
 
 
 def test_a_backward_pass_sends_every_bucket_and_waits_for_no_twin(job, monkeypatch):

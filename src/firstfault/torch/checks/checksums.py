@@ -11,7 +11,7 @@ import torch
 import xxhash
 
 from firstfault.torch.checks import fused
-from firstfault.torch.checks.fused import Checksum
+from firstfault.torch.checks.fused import Checksum, Pending
 from firstfault.torch.state import digests, snapshot, threads
 
 PIECE_BYTES = 32 << 20  # a device needs three times this while it hashes
@@ -33,14 +33,14 @@ def begin(parts: Sequence[torch.Tensor]) -> list[Checksum]:
 
 def finish(begun: Sequence[Checksum]) -> list[bytes]:
     """Waits once for all of them."""
-    columns = {id(each[0]): each[0] for each in begun if not isinstance(each, bytes)}
+    columns = {id(each.column): each.column for each in begun if not isinstance(each, bytes)}
     sums = [*columns.values()]
     values = torch.cat([each.to(sums[0].device) for each in sums]).tolist() if sums else []
     starts = dict(zip(columns, accumulate(map(torch.numel, sums), initial=0), strict=False))
     return [
         each
         if isinstance(each, bytes)
-        else values[starts[id(each[0])] + each[1]].to_bytes(WORD_BYTES, signed=True)
+        else values[starts[id(each.column)] + each.row].to_bytes(WORD_BYTES, signed=True)
         for each in begun
     ]
 
@@ -86,7 +86,7 @@ def on_device(part: torch.Tensor) -> Checksum:
             mixed ^= (mixed >> shift).bitwise_and_((1 << 64 - shift) - 1)  # or the sign would fill
             mixed *= multiplier
         total += mixed.sum()
-    return total, 0
+    return Pending(total, 0)
 
 
 def _words(piece: torch.Tensor) -> torch.Tensor:

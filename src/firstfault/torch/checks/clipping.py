@@ -58,8 +58,9 @@ class Probes:
 
     def choose(self, parameters: Sequence[torch.Tensor]) -> None:
         """Before each attempt."""
-        training = [(each, index) for index, each in enumerate(parameters) if each.requires_grad]
-        self._indices, self._noted = dict(training[:: len(training) // PARAMETERS + 1]), {}
+        training = [index for index, each in enumerate(parameters) if each.requires_grad]
+        chosen = training[:: len(training) // PARAMETERS + 1]
+        self._indices, self._noted = {parameters[index]: index for index in chosen}, {}
         self._peaks, self._attempts = {}, self._attempts + 1
 
     def note(self, parameter: torch.Tensor) -> None:

@@ -13,6 +13,7 @@ from typing import NamedTuple, TypeAlias
 
 import numpy as np
 import torch
+from msgspec import Struct
 
 from firstfault.rank.numbers.measures import SUMS, Array
 from firstfault.torch.checks import native, signs
@@ -32,14 +33,23 @@ FOUND = 2 + SUMS  # for each tensor: its norm, its peak and its sketch
 ROWS, TILE = 64, 8  # of `signs.WIDTH` elements: in a GPU's block, and in one of its loads
 
 Parts = Mapping[int, torch.Tensor]  # by their places
-Checksum: TypeAlias = bytes | tuple[torch.Tensor, int]  # or where a device will have put it
-Hashes = dict[int, Checksum]
 Kind = tuple[torch.device, torch.dtype]
 
 # By `self_test.prove_kernels`. None is built later, which would hold up a step for seconds.
 PROVED: set[Kind] = set()
 
 _PLAIN = torch.Tensor, torch.nn.Parameter
+
+
+class Pending(Struct, frozen=True, gc=False):
+    """Where a device will have put a hash."""
+
+    column: torch.Tensor
+    row: int
+
+
+Checksum: TypeAlias = bytes | Pending
+Hashes = dict[int, Checksum]
 
 
 class Measured(NamedTuple):
@@ -141,4 +151,4 @@ def _launch(
         )  # fmt: skip
         if work & MEASURE:
             kernels.over_tensors[count,](table, found, totals)
-    return totals, zip(repeat(table[:, HASHED]), range(count)) if work & HASH else ()
+    return totals, map(Pending, repeat(table[:, HASHED]), range(count)) if work & HASH else ()

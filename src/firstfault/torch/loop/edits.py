@@ -7,9 +7,9 @@ every round from then on has one batch. So a false alarm costs only time.
 
 from collections import defaultdict
 from collections.abc import Sequence
-from typing import NamedTuple
 
 import torch
+from msgspec import Struct
 
 from firstfault.torch import skeleton
 from firstfault.torch.checks import checksums
@@ -18,12 +18,15 @@ from firstfault.torch.state import unsynced
 SAMPLED = 256  # elements of each gradient
 
 
-class _Mark(NamedTuple):
+class _Mark(Struct, frozen=True, gc=False):
     """A write through `.data`, or by a collective, shows only in the content."""
 
     identity: int
     version: int
     content: bytes | torch.Tensor
+
+    def is_of_the_same(self, other: "_Mark") -> bool:
+        return self.identity == other.identity and self.version == other.version
 
 
 class Edits:
@@ -34,9 +37,8 @@ class Edits:
         self._marks: dict[torch.Tensor, _Mark | None] = {}
         self._adding: set[torch.Tensor] = set()
         self._averaging: set[torch.Tensor] = set()  # by DDP, until the backward pass ends
-        self._pairs: defaultdict[object, list[tuple[torch.Tensor, torch.Tensor]]] = defaultdict(
-            list
-        )
+        # By device and type: what each content was, and then what it is.
+        self._pairs: defaultdict[object, list[torch.Tensor]] = defaultdict(list)
         self._differences: list[torch.Tensor] = []
 
     def watch(self, parameters: Sequence[torch.Tensor], carriers: Sequence[torch.Tensor]) -> None:
@@ -59,7 +61,7 @@ class Edits:
             return
         was, now = self._marks[parameter], self._mark(parameter)
         # FSDP2 announces nothing before it adds, and then changes only the content.
-        if parameter not in self._adding and was and (now is None or was[:2] != now[:2]):
+        if parameter not in self._adding and was and (now is None or not was.is_of_the_same(now)):
             self._is_found = True
         self._marks[parameter] = now
         self._adding.discard(parameter)
@@ -89,20 +91,20 @@ class Edits:
             self._look(each)
         while self._pairs:
             some = self._pairs.popitem()[1]
-            was, now = (torch.cat(each).view(torch.uint8) for each in zip(*some, strict=True))
+            was, now = (torch.cat(each).view(torch.uint8) for each in (some[::2], some[1::2]))
             self._differences.append((was != now).any())
 
     def _look(self, parameter: torch.Tensor) -> None:
         was, now = self._marks[parameter], self._mark(parameter)
         self._marks[parameter] = now
-        if not (was and now) or (was[:2] != now[:2] and not self._is_exact):
+        if not (was and now) or not (self._is_exact or was.is_of_the_same(now)):
             self._is_found = True
         elif isinstance(was.content, bytes) or isinstance(now.content, bytes):
             self._is_found |= was.content != now.content
         elif (kind := _kind(was.content)) != _kind(now.content):
             self._is_found = True
         else:
-            self._pairs[kind[:2]].append((was.content, now.content))
+            self._pairs[kind[:2]] += was.content, now.content
 
     def _mark(self, parameter: torch.Tensor) -> _Mark | None:
         if (gradient := parameter.grad) is None:
@@ -121,7 +123,7 @@ def _storage(gradient: torch.Tensor) -> int | None:
 
 def _hash(part: torch.Tensor) -> bytes | torch.Tensor:
     (found,) = checksums.begin([part.contiguous()])
-    return found if isinstance(found, bytes) else found[0].narrow(0, found[1], 1)
+    return found if isinstance(found, bytes) else found.column.narrow(0, found.row, 1)
 
 
 def _sample(part: torch.Tensor) -> torch.Tensor:
