@@ -122,6 +122,7 @@ These twenty decisions shape the product most.
 - [Lightning's files from lost steps](files-of-lost-steps.md)
 - [Finer sums for 16-bit gradients](finer-sums.md)
 - [One walk over the model, and less Python for each tensor](one-walk.md)
+- [A healthy step with many tensors](many-tensors.md)
 - [Megatron-LM's `pretrain`](megatron-lm.md)
 - [The best checkpoint after a restart](the-best-checkpoint-after-a-restart.md)
 
@@ -236,6 +237,7 @@ These twenty decisions shape the product most.
 - [An export carries its phase](an-export-carries-its-phase.md)
 - [The largest job once more](the-largest-job-once-more.md)
 - [Timing 0.4.0 beside earlier commits](timing-0.4.0-beside-earlier-commits.md)
+- [Why the first commit's scenario is slower now](why-the-first-scenario-is-slower.md)
 - [The simulator's CPU](the-simulators-cpu.md)
 - [What a simulated rank pays, and goodput](what-a-simulated-rank-pays.md)
 - [The baseline](first-working.md)

@@ -53,7 +53,7 @@ The commits define lost time differently: efce510 gives the longest gap between 
 efce510's third run gave no verdict and never trained again, as [two of three did before](speed-of-the-first-release.md#packed-on-one-machine).
 
 **0.4.0 passes where efce510 does not, and is much slower here.** It trains 30% fewer steps on 29% more CPU, although its packed ranks [make up some lateness](a-packs-turns.md) and efce510's do not. Its steps are late before the fault too, so the storm is not the only cause.
-The likely one is that 32 cores no longer carry this many ranks at a step every 2 s: in virtual time, with four replicas, the same fault loses 0.02 s where efce510 loses 1.03 s. These runs were not profiled, so the simulator's and the product's parts of that CPU are not known.
+The likely one is that 32 cores no longer carry this many ranks at a step every 2 s: in virtual time, with four replicas, the same fault loses 0.02 s where efce510 loses 1.03 s. These runs were not profiled, but [a slice later was](why-the-first-scenario-is-slower.md).
 
 ## `analyze`, beside 0.3.0
 
