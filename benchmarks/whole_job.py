@@ -7,6 +7,7 @@
 | `raise`, `kill` | Every rank raises one error, or is killed by a signal |
 | `cuda`, `cuda-xid` | All die of a CUDA error, or all but one host, which has a fatal record |
 | `raise-third`, `raise-one` | Those of a third of the replicas do, or of one host |
+| `raise-late` | The last replica raises only once most others sit out, as a standby may |
 | `raise-unlike` | Every host raises in words of its own |
 | `raise-xid`, `raise-oom` | All raise, but one host has a fatal record, or runs out of memory |
 | `stall`, `pod`, `restart`, `reconnect`, `calm` | No rank dies. A pod is a sixteenth of the job |
@@ -69,6 +70,7 @@ TEXT = "FileNotFoundError: [Errno 2] No such file or directory: '/mnt/corpus/sha
 SIGNATURE = "FileNotFoundError: Errno No such file or directory"
 DEATHS = {
     "raise": ("software", "exception", TEXT, "exception", SIGNATURE),
+    "late": ("software", "exception", TEXT, "exception", SIGNATURE),
     "unlike": ("software", "exception", TEXT, "exception", "KeyError: "),
     "kill": ("software", "killed", "was killed by signal 9", "killed", "signal 9"),
     "oom": ("software", "oom_kill", "Out of memory: Killed process 90177", "killed", "oom_kill"),
@@ -244,7 +246,7 @@ async def drive(job, names, config, control):
     gc.disable()
     control.send(None)
     await asyncio.to_thread(control.recv)
-    to_prepare, prepared, raising, resent_at_s = None, [], [], 0.0
+    to_prepare, prepared, raising, late, resent_at_s = None, [], [], [], 0.0
     while True:
         began_s = time.monotonic()
         while control.poll():
@@ -272,8 +274,15 @@ async def drive(job, names, config, control):
         while to_prepare and time.monotonic() < began_s + 0.03:
             death = deaths[name := to_prepare.pop()]
             from_s = crowd.how.spread_s * (0.2 if death in ("xid", "oom") else random.random())
+            if death == "late":
+                late.append(name)
+                continue
             prepared += [(from_s, name, None)] * (death != "xid")
             prepared += [(from_s + s, name, each) for s, each in crowd.dying(name, death)]
+        for name in [n for n in late if 2 * len(crowd.hosts[n].orders.view.healing) > job.dp]:
+            late.remove(name)
+            raising += [(began_s, name, each) for _, each in crowd.dying(name, "late")[::-1]]
+            raising.append((began_s, name, None))
         if to_prepare == []:
             prepared.sort(key=itemgetter(0))
             prepared.reverse()
@@ -416,6 +425,7 @@ def _deaths(job, event: str) -> dict[str, str]:
     death, _, variant = event.partition("-")
     some = {"third": job.hosts[: job.dp // 3 * STAGES], "one": job.hosts[21:22]}
     deaths = dict.fromkeys(some.get(variant, job.hosts), "unlike" if variant == "unlike" else death)
+    deaths |= dict.fromkeys(job.hosts[-STAGES:] if variant == "late" else (), "late")
     return deaths | ({job.hosts[21]: variant} if variant in ("xid", "oom") else {})
 
 

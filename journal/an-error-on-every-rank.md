@@ -40,6 +40,17 @@ Single runs on the same five cores, in seconds from the first death:
 
 A bundle is 50 to 90 kB at 16,384 hosts, or 200 kB if all words differ. The job's list of hosts is the only large part that grows.
 
+## On real machines
+
+One run at each size, with TLS, a storm, standbys and five coordinators. At 24,576 ranks the verdict took 0.15 s and the plan 3.6 s.
+At 131,072 they took 1.2 s and **17 s**, which misses the aim.
+
+In both, one or two replicas outlived the rest, probably standbys, and the plan came only after all others had been made to sit out. At 131,072 ranks
+that sit-out came after 11.7 s, behind six urgent batches from each host. An agent's core shows where two of those come from: a dead host reported
+again after each sit-out. It now does so only if asked. That was not yet run on real machines when this was written.
+
+`--event raise-late --exits 0.4` has such a survivor. At 16,384 hosts its plan takes 6.8 to 9.6 s, on eight cores shared with other work.
+
 ## What went wrong on the way
 
 - **One record a host was not enough.** With less to read, the deciding process got to 17 sit-outs in a row,
@@ -51,6 +62,9 @@ A bundle is 50 to 90 kB at 16,384 hosts, or 200 kB if all words differ. The job'
 
 ## Not taken
 
+- **Half of each run for heartbeats,** and a sit-out that does not wait for all to be read: [the patch](../experiments/heartbeats_among_deaths/share.patch).
+  In turns with the chosen design, a late survivor's plan took 6.7, 6.9 and 8.1 s against 6.8, 8.1 and 9.6. But it brought up to four sit-outs, and
+  a host that ran out of memory was named after 6.3 and 8.9 s against 3.1 and 5.7. The machine was busy.
 - **Summaries from the fronts.** They would save up to 1 s of reading at 16,384 hosts. But only the deciding process knows which generations are live,
   and it needs each host's latest snapshot if a plan leaves that host running.
 - **Recording ranks that have raised before they exit.** It would always give one record. But a restart waits for a rank that is still exiting, since it
@@ -68,5 +82,7 @@ A bundle is 50 to 90 kB at 16,384 hosts, or 200 kB if all words differ. The job'
 ## What stands in the way
 
 - If some replicas live, the plan waits a step and a settle time for them to meet the same error. They train meanwhile. That is the 13 s above.
+- A replica that meets the error only once the others sit out makes two rounds of it. The first needs every host's records and heartbeats to be read,
+  and the second needs orders to reach every host. Restarting without it would throw away the only copy of the state.
 - A CUDA error waits 1 s for a fatal record that might explain it, and that counts only once all deaths have been read.
 - A replica that holds a later step than the checkpoint is asked to save before a full restart, which waits for that.
