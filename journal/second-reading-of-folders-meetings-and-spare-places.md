@@ -1,4 +1,4 @@
-# A second reading of the changed tests of folders, meetings and spare places
+# A second reading of the changed tests of folders, meetings, kernels and spare places
 
 By a model that wrote none of the change.
 
@@ -14,12 +14,14 @@ By a model that wrote none of the change.
 | `test_a_share_that_is_lost_as_the_step_ends_is_computed_while_the_group_forms` | Its earlier fault is at 28 s, and was at 23 s | Yes. The bounds are the same, and it needs a fault that costs a second round. The group still has time to form first |
 | `test_a_standby_that_shares_makes_steps_shorter_until_it_is_needed` | 10.0 s for 11.6 s | Yes. It is as exact, and the batches are still counted |
 | `tests/rank/exhaustive.py` | A `room` mode, and an offer no longer says that its share may grow once a deal is taken | Yes. The second is what the real loop does. Without `room`, no move is left out. With it, faults begin only after the first step, and the tests walk at random |
+| `tests/rank/model_rank.py` and `model_batches.py` | They carry out `Fill` | Yes. A replica's ranks must get the same answers, now with what they have filled. That is left out only in a first attempt |
+| `test_fused.py` | It asks what `hashes` leaves out, where it asked `takes`. A copy names its kind | Yes. It asks the code that runs, and a copy that was left out would fail the test |
 
 ## On real processes
 
 | Run | Result |
 |---|---|
-| Two-stage pipelines in float64 that fill spare places, with and without a standby. 190 steps, with 34 replicas sitting out after kills and freezes at random moments, some in one step | Within 2e-16 of plain PyTorch |
+| Two-stage pipelines in float64 that fill spare places, with and without a standby. 340 steps, with 98 replicas sitting out after kills and freezes at random moments, some in one step | Within 2e-16 of plain PyTorch |
 | Megatron-Core, three replicas of two stages, with dropout, through 13 such losses | As one replica with no fault |
 | Megatron-LM with experts and two stages, through a kill | Within 2e-8 of torchrun |
 | A model with empty, tied, strided, frozen, unused, complex and `channels_last` tensors, of four types | Within 2e-6 of plain PyTorch. Two planted gradients and five planted weights were all found |
