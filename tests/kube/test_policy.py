@@ -192,6 +192,11 @@ def test_a_job_that_allows_no_restart_is_never_restarted(kind):
     assert world.changes() == []
     world.pod("h1", left_s=1)
     assert world.changes() == ([] if "observe_only" in kind else [("r-1", {INTERRUPTED: "true"})])
+    world.make_job({INTERRUPTED: "true"} if "elastic" in kind else None)
+    assert world.changes() == ([] if "observe_only" in kind else ["stop"])
+    stopped = changed(world.picture, status=replace(world.status, condition="ended"))
+    assert "start" not in map(brief, policy.changes(stopped))
+    world.make_job()
     world.status = replace(world.status, condition="ended", ended="terminated")
     assert world.picture.exit_status == 1 and "start" not in world.changes()
 
@@ -321,9 +326,37 @@ def test_the_coordinators_hear_of_a_deletion_in_a_job_that_is_only_watched():
 
 
 def test_a_job_stops_before_the_grace_of_a_pod_ends_whose_eviction_is_refused():
-    (world := World(spares=())).pod("h0", left_s=150)
-    assert world.changes() == [("r-1", {INTERRUPTED: "true"})]
+    def once_refused():
+        return list(map(brief, policy.changes(changed(world.picture, refused={"h0"}))))
+
+    (world := World(spares=())).pod("h0", left_s=151)
+    assert once_refused() == ["evict h0"]
+    world.pod("h0", left_s=150)
+    assert once_refused() == [("r-1", {INTERRUPTED: "true"})]
     world.set_aside("h0", "evicted", "Kubernetes: its pod is being deleted")
+    assert once_refused() == []
+
+
+@pytest.mark.parametrize("spares", [(), ("s0", "s1")])
+def test_a_pod_that_is_first_seen_late_in_its_grace_is_evicted_and_stops_nothing(spares):
+    (world := World(spares)).pod("h0", left_s=1)
+    assert world.changes() == ["evict h0"]
+
+
+def test_a_host_that_the_breaker_holds_is_not_cordoned():
+    record = Against("record", "Xid 79", 0)
+    world = World()
+    world.rows["s0"] = replace(world.rows["s0"], standing="held", against=(record,))
+    assert world.changes() == []
+
+
+def test_a_cordon_for_a_condition_comes_to_say_that_its_host_is_quarantined():
+    (world := World()).set_aside("s0", "quarantined")
+    del world.pods["s0"]
+    world.node("s0", by="us", why="the condition GpuXidError=True", unschedulable=True)
+    marks = [each.annotations[CORDONED_FOR] for each in policy.changes(world.picture)]
+    assert marks == ["a quarantine: "]
+    world.node("s0", by="us", why=marks[0], unschedulable=True)
     assert world.changes() == []
 
 

@@ -74,6 +74,12 @@ def test_an_empty_hostlist_does_not_mean_every_host(url):
     assert (result.exit_code, result.stdout) == (2, "")
 
 
+def test_an_empty_reason_does_not_lift_everything_against_a_host(url, ledger):
+    result = run("release", "--eviction", "", "h2")
+    assert (result.exit_code, ledger.records(records.Release)) == (2, [])
+    assert "--eviction" in result.stderr
+
+
 @pytest.mark.parametrize("command", ["stop", "evict h0", "restart --full --reason x"])
 def test_harm_needs_a_yes(url, ledger, command):
     before = len(ledger.values)

@@ -279,11 +279,15 @@ def resize(
 
 @click.command()
 @_hosts_argument
-@click.option("--eviction", metavar="REASON", default="", help="Lift only that eviction.")
+@click.option("--eviction", metavar="REASON", help="Lift only that eviction.")
 @with_client
-def release(client: Client, hostlists: tuple[str, ...], eviction: str, as_json: bool) -> None:
+def release(
+    client: Client, hostlists: tuple[str, ...], eviction: str | None, as_json: bool
+) -> None:
     """Return quarantined, suspect, held or evicted hosts to the pool, and clear their strikes."""
-    _act(client, as_json, "release", hosts=(some_hosts(hostlists),), eviction=eviction)
+    if eviction == "":  # the API takes that for a whole release
+        raise click.UsageError("--eviction needs the eviction's reason, which `hosts` shows.")
+    _act(client, as_json, "release", hosts=(some_hosts(hostlists),), eviction=eviction or "")
 
 
 @click.group()

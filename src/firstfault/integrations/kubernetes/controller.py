@@ -41,6 +41,7 @@ class Controller:
         self._settings, self._owner, self._api, self._client = settings, owner, api, client
         self._hosted: dict[str, str] = {}
         self._refused: dict[str, _Refusal] = {}  # by request
+        self._unevicted: set[str] = set()  # for `Picture.refused`
         self.latest: Picture | None = None
 
     def look(self) -> set[str]:
@@ -52,9 +53,13 @@ class Controller:
             return {line.strip() for line in why(error).splitlines()}
         self._hosted = self.latest.hosting
         changes = list(policy.changes(self.latest))
-        wanted = {repr(each) for each in changes if isinstance(each, Ask)}
+        wanted = {repr(each): each for each in changes if isinstance(each, Ask)}
         self._refused = {key: each for key, each in self._refused.items() if key in wanted}
-        return set(filter(None, map(self._make, changes)))
+        waits = set(filter(None, map(self._make, changes)))
+        refused = (wanted[key] for key in self._refused if wanted[key].verb == "evict")
+        hosts = self._unevicted.union(*(ask.fields["hosts"] for ask in refused))
+        self._unevicted = set(filter(self.latest.is_leaving, hosts))
+        return waits
 
     def _picture(self) -> Picture:
         """Nothing is done on half a picture, or on an old one."""
@@ -73,6 +78,7 @@ class Controller:
         return Picture(
             self._settings, self._owner, nodes, policy.by_node(pods),
             jobs.get(self._settings.job_name), status, rows, self._hosted, datetime.now(UTC),
+            self._unevicted,
         )  # fmt: skip
 
     def _make(self, change: Change) -> str:

@@ -16,7 +16,7 @@
 Every rule holds for as long as what it sees, so a change that fails is simply asked for again.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass
 from datetime import datetime, timedelta
 from functools import cached_property
@@ -40,7 +40,7 @@ from firstfault.report.models import HostRow, Status
 ACTOR = "kubernetes"
 OURS = "Kubernetes: "  # begins the reason of each eviction that is ours to lift
 GONE = f"{OURS}its pod was deleted or has failed"
-_QUARANTINE = "a quarantine: "
+_QUARANTINE, _CONDITION = "a quarantine: ", "the condition "
 # Kubernetes mirrors a cordon and its own conditions as taints. One missed lease must move nothing.
 _MIRRORS, _OUT_OF_SERVICE = "node.kubernetes.io/", "node.kubernetes.io/out-of-service"
 
@@ -81,6 +81,7 @@ class Picture:
     rows: Mapping[str, HostRow]
     hosted: Mapping[str, str]  # `hosting` of the picture before
     now: datetime
+    refused: Collection[str] = ()  # hosts whose eviction was refused as their pods were leaving
 
     @property
     def is_running(self) -> bool:
@@ -146,6 +147,8 @@ class Picture:
     def why_broken(self, host: str) -> str:
         if (row := self.rows.get(host)) and row.standing == "quarantined":
             return _QUARANTINE + row.reason
+        if row and row.standing == "held":  # by the breaker, so that it is not drained
+            return ""
         observes = self.settings.job.get("policy", {}).get("observe_only")
         observes = observes or (self.is_running and self.status.observe_only)
         return _QUARANTINE + text if not observes and (text := self.fatal_record(host)) else ""
@@ -179,7 +182,7 @@ class Picture:
     def condition(self, node: Node) -> str:
         bad = self.settings.conditions
         found = (each for each in node.status.conditions if bad.get(each.type) == each.status)
-        return next((f"the condition {each.type}={each.status}" for each in found), "")
+        return next((f"{_CONDITION}{each.type}={each.status}" for each in found), "")
 
     def why_closed(self, host: str) -> str:
         if (node := self.nodes.get(host)) is None:
@@ -191,8 +194,10 @@ class Picture:
         return f"its node has {condition}" if (condition := self.condition(node)) else ""
 
     def why_out(self, host: str) -> str:
-        is_leaving = host in self.pods and self.pods[host].is_leaving
-        return self.why_closed(host) or ("its pod is being deleted" if is_leaving else "")
+        return self.why_closed(host) or ("its pod is being deleted" * self.is_leaving(host))
+
+    def is_leaving(self, host: str) -> bool:
+        return host in self.pods and self.pods[host].is_leaving
 
     def is_own(self, pod: Pod) -> bool:
         """Otherwise it is of an earlier run."""
@@ -207,7 +212,7 @@ class Picture:
     @cached_property
     def is_interrupted(self) -> bool:
         """Pods that have already gone leave nothing to save, and are evicted like any other."""
-        leaving = [h for h in self.working if h in self.pods and self.pods[h].is_leaving]
+        leaving = list(filter(self.is_leaving, self.working))
         is_most = 2 * len(leaving) > len(self.working) and len(leaving) > len(self.spares)
         is_suspended = bool(self.job and self.job.spec.suspend)
         return is_most or is_suspended or any(map(self._cannot_move, leaving))
@@ -216,8 +221,8 @@ class Picture:
         """The end of its pod would be taken for a failure of its node."""
         if self.status.observe_only or self.has_lost_its_pod(host):
             return False
-        is_refused = self.has_used(host, of_its_grace=3 / 4) and not self.evictions(host)
-        return is_refused or not self.may_restart
+        is_refused = host in self.refused and not self.evictions(host)
+        return (is_refused and self.has_used(host, of_its_grace=3 / 4)) or not self.may_restart
 
     def has_used(self, host: str, of_its_grace: float) -> bool:
         pod = self.pods.get(host)
@@ -302,7 +307,7 @@ def _moves(seen: Picture) -> Iterator[Change]:
 
 def _is_late(seen: Picture, host: str) -> bool:
     """Half of a pod's grace is for the Job to bring another, and the rest for the move."""
-    if host not in seen.pods or not seen.pods[host].is_leaving:
+    if not seen.is_leaving(host):
         return False
     restarts_anyway = not seen.status.elastic and bool(seen.spares)
     return restarts_anyway or seen.has_used(host, of_its_grace=1 / 2)
@@ -348,14 +353,16 @@ def _cordons(seen: Picture) -> Iterator[Patch]:
     """The scheduler ignores conditions, so only a cordon keeps the Job's next pod away."""
     for name, node in seen.nodes.items():
         is_ours, broken = seen.has_our_cordon(node), seen.why_broken(name)
-        was_for_a_fault = node.metadata.annotations.get(CORDONED_FOR, "").startswith(_QUARANTINE)
+        was_for = node.metadata.annotations.get(CORDONED_FOR, "")
+        was_for_a_fault = was_for.startswith(_QUARANTINE)
         if was_for_a_fault and seen.status.condition == "waiting":
             continue  # an empty ledger releases nobody
         # A release that is installed again may have a new ledger, which knows of no old fault.
         inherits = seen.has_an_earlier_installs_cordon(node) and (broken or not was_for_a_fault)
         is_ours = is_ours or bool(inherits)
         why = broken or (seen.condition(node) if is_ours or name in seen.pods else "")
-        if why and (inherits or not node.spec.unschedulable):
+        is_outdated = is_ours and broken and was_for.startswith(_CONDITION)
+        if why and (inherits or is_outdated or not node.spec.unschedulable):
             marks: dict[str, str | None] = {CORDONED_BY: seen.owner, CORDONED_FOR: why[:1000]}
             yield Patch(node, {"unschedulable": True}, marks)
         elif is_ours and not why:
