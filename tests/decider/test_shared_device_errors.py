@@ -4,12 +4,8 @@ import pytest
 
 from tests.decider.site import Site
 
-OPEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the first are named before the rest are heard of"
-)
 
-
-@pytest.mark.parametrize("gap_s", [0, pytest.param(0.25, marks=OPEN)])
+@pytest.mark.parametrize("gap_s", [0, 0.25])
 def test_no_host_is_named_for_a_cuda_error_that_strikes_the_whole_job(gap_s):
     site = Site.training(hosts=200)
     for number, host in enumerate(site.job.hosts):
@@ -18,3 +14,21 @@ def test_no_host_is_named_for_a_cuda_error_that_strikes_the_whole_job(gap_s):
             site.wait(gap_s)
     site.wait(3)
     assert {each.verdict.hosts for each in site.state.incidents} == {()}
+
+
+def test_nor_if_it_takes_seconds_to_reach_the_whole_job():
+    site = Site.training(hosts=200)
+    for number, host in enumerate(site.job.hosts):
+        site.die(host, "device", "", kind="cuda_error")
+        if number % 10 == 9:
+            site.wait(0.3)
+    site.wait(3)
+    assert {each.verdict.hosts for each in site.state.incidents} == {()}
+
+
+def test_hosts_of_one_replica_that_alone_die_of_it_are_named_a_moment_later():
+    site = Site.training(hosts=200)
+    for host in ("h4", "h5"):
+        site.die(host, "device", "", kind="cuda_error")
+    site.wait(1.6)
+    assert [each.verdict.hosts for each in site.state.incidents] == [("h4", "h5")]
