@@ -4,7 +4,9 @@ import pytest
 from click.testing import CliRunner
 
 from firstfault.cli.main import main
+from firstfault.config.cluster import load_config
 from firstfault.config.loading import validate
+from firstfault.config.writing import dump_toml
 from firstfault.job.topology import Topology
 from firstfault.sim import outcome
 from firstfault.sim.bench import job as benchmark
@@ -37,6 +39,14 @@ def test_the_system_is_told_nothing_of_the_faults():
         validate({"fault": [fault], "clock": {"skew_ms": 9.0}}, Scenario),
     )
     assert Layout(plain, machines).config(None) == Layout(faulty, machines).config(None)
+
+
+@pytest.mark.parametrize("pods", [{}, {"racks_per_pod": 2}])
+def test_it_is_told_of_the_switches_that_the_checker_holds_it_to(tmp_path, pods):
+    scenario = validate({"job": {"hosts_per_rack": 2, "standby": 1, "spares": 6} | pods}, Scenario)
+    file = tmp_path / "cluster.toml"
+    file.write_text(dump_toml(Layout(scenario, [Address("127.0.0.1", 9000)]).config(None)))
+    assert load_config(file).job_spec().switches == scenario.switches
 
 
 def test_only_a_job_that_is_too_big_is_packed():

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 import psutil
+from msgspec.structs import asdict
 
 from firstfault.config.job import TimingTable
 from firstfault.job.topology import Topology
@@ -106,7 +107,12 @@ class Layout:
     def config(self, credentials: Path | None) -> dict[str, Any]:
         """The cluster's file: all that the system under test is told."""
         scenario = self.scenario
-        shape = scenario.job.model_dump(exclude={"coordinators", "spare_arrivals", "microbatches"})
+        untold = {"coordinators", "spare_arrivals", "microbatches", "racks_per_pod"}
+        shape = scenario.job.model_dump(exclude=untold)
+        shape["switches"] = [  # since `hosts_per_rack` places no spare
+            {key: value for key, value in asdict(each).items() if value}
+            for each in scenario.switches
+        ]
         hosts = (*scenario.hosts, *scenario.all_spares)
         return {
             "credentials": credentials and str(credentials.resolve()),
