@@ -39,3 +39,14 @@ crowd of deaths named those three hosts alone, and every host ended with the las
   To mend it, every such death must wait a moment, which would slow the verdict on a lone broken GPU. That was not tried.
   `decider/test_shared_device_errors.py` shows it.
 - **A monitor's post waits for the deciding process.** `test_keeper.py` shows it.
+
+## A later reading, of the wait for like device errors
+
+By a model that wrote none of [that fix](bugs/verdicts/a-cuda-error-on-every-rank-named-sound-hosts.md), which mends most of the first open bug above.
+
+- **The expected failure that became a plain test is as strict.** Only its mark went. Its hosts, gaps and assertion are the same.
+- **With a real coordinator and 320 stand-in hosts,** a CUDA error that spread over 3 s named nobody. With one fatal record among the deaths, that host alone was named.
+- **The wait has no limit of its own.** In the decider alone, 20 hosts of different replicas died 0.9 s apart. None was named for 18 s, and then all were.
+  A fatal record still names its host at once, which now has a test.
+- **Hosts that lead the whole job by 1.5 s are still named, and never cleared.** `test_the_first_hosts_are_cleared_if_the_whole_job_meets_their_cuda_error_later`
+  shows it, as an expected failure.

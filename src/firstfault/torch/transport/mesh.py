@@ -111,6 +111,7 @@ class Mesh:
         asyncio.run_coroutine_threadsafe(close(), self.loop).result()
         atexit.unregister(self._stop)
         self._stop()
+        self.loop.close()  # or a caller in mid-handshake would wait for an answer
 
     def _stop(self) -> None:
         """uvloop's callbacks crash an interpreter that is shutting down."""
