@@ -211,6 +211,7 @@ These twenty decisions shape the product most.
 - [Putting the simulator's checks back](strict-checks-again.md)
 - [Work that is kept only in history](work-that-is-kept-in-history.md)
 - [A second reading of changed checks, ended rows and deletions](a-second-reading.md)
+- [A second reading of the changed tests of the operator's tools](second-reading-of-the-operators-tools.md)
 - [A second reading of the promises](second-reading-of-the-promises.md)
 - [A second reading of the last changes](second-reading-of-the-last-changes.md)
 - [A second reading of the tests and checks that changed with the control plane](second-reading-of-the-control-plane.md)

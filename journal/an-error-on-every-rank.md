@@ -47,7 +47,7 @@ At 131,072 they took 1.2 s and **17 s**, which misses the aim.
 
 In both, one or two replicas outlived the rest, probably standbys, and the plan came only after all others had been made to sit out. At 131,072 ranks
 that sit-out came after 11.7 s, behind six urgent batches from each host. An agent's core shows where two of those come from: a dead host reported
-again after each sit-out. It now does so only if asked. That was not yet run on real machines when this was written.
+again after each sit-out. It now does so only if asked. The [next run](where-the-time-goes-at-the-limits.md#the-five-scenarios-again) had its plan in 4.8 s, but no replica outlived the rest in it, so it does not show what that change gains.
 
 `--event raise-late --exits 0.4` has such a survivor. At 16,384 hosts its plan takes 6.8 to 9.6 s, on eight cores shared with other work.
 

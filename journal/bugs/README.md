@@ -377,6 +377,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A clock that jumped changed a cost](operator/a-clock-that-jumped-changed-a-cost.md)
 - [A node's condition at the install blocked the start](operator/a-condition-at-install-blocked-the-start.md)
 - [A coordinator that heard no host placed replicas](operator/a-coordinator-that-heard-no-host.md)
+- [A quarantined node's cordon kept its first reason](operator/a-cordon-kept-its-first-reason.md)
 - [A damaged ledger was read as a short one](operator/a-damaged-ledger-read-as-a-short-one.md)
 - [A dead job had full goodput](operator/a-dead-job-had-full-goodput.md)
 - [A dead node kept the Job from completing](operator/a-dead-node-kept-the-job-open.md)
@@ -417,6 +418,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A batch script that outlived its requeue could stop the new run](operator/a-requeued-batch-script-stopped-its-successor.md)
 - [A node that Slurm had resumed stayed evicted](operator/a-resumed-node-stayed-evicted.md)
 - [`why` called a quarantined host's old record unexplained](operator/a-retold-record-was-unexplained.md)
+- [A pod's short grace stopped the whole job](operator/a-short-grace-stopped-the-whole-job.md)
 - [A slow host that kept its place was charged too little](operator/a-slow-host-that-stayed-cost-too-little.md)
 - [A slow host was charged for whole steps](operator/a-slow-host-was-charged-whole-steps.md)
 - [Under a slow majority, train.sbatch asked for no checkpoint and `run` never began](operator/a-slow-majority-confirmed-no-status.md)
@@ -437,6 +439,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [`--data-dir` gave a ledger that had lost its end as whole](operator/an-archive-that-had-lost-its-end.md)
 - [train.sbatch stopped the last task of a job array](operator/an-arrays-last-task-was-stopped.md)
 - [An early fault was priced by a guess](operator/an-early-fault-was-priced-by-a-guess.md)
+- [An empty `--eviction` lifted a quarantine](operator/an-empty-reason-lifted-a-quarantine.md)
 - [Ending an evicted node's `run` ended the whole elastic job](operator/an-evicted-node-ended-the-job.md)
 - [An expired watch ended the controller](operator/an-expired-watch-ended-the-controller.md)
 - [Between jobs, `spares remove` asked for an eviction that did not help](operator/an-idle-host-could-not-be-removed-between-jobs.md)
@@ -471,6 +474,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A stopped job whose total was raised cut its rate twice](operator/stop-and-extend-decays-twice.md)
 - [The batch script died of an early warning](operator/the-batch-script-died-of-an-early-warning.md)
 - [The batch script started its job too soon](operator/the-batch-script-started-too-soon.md)
+- [The controller cordoned hosts that the breaker held](operator/the-controller-cordoned-held-hosts.md)
 - [The Kubernetes controller would have filled the ledger with refusals](operator/the-controller-filled-the-ledger-with-refusals.md)
 - [The controller undid `spares remove`](operator/the-controller-undid-a-removal.md)
 - [The first 401 ended a command](operator/the-first-401-ended-a-command.md)
@@ -663,6 +667,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A simulated job could not be rolled back past a full restart, and the run said "ok"](simulator/a-simulated-rollback-knew-only-its-own-lineage.md)
 - [`bench time` had an error on every rank named after 100 s, and mended before it began](simulator/an-error-on-every-rank-was-timed-wrongly.md)
 - [One excuse turned off the checks of liveness, in silence](simulator/an-excuse-turned-off-the-checks-of-liveness.md)
+- [Real processes were not told which switch a spare is under](simulator/real-processes-knew-no-spares-switch.md)
 - [The checker said "ok" to a job that lay dead](simulator/the-checker-passed-a-dead-job.md)
 
 ## Store
@@ -981,6 +986,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A loop that was left while a replica healed saved nothing](training/nothing-saved-on-sigterm-in-a-swap.md)
 - [`on_load` is called in only one stage](training/on-load-was-called-in-one-stage.md)
 - [One call of `steps` that served several phases failed after a swap](training/one-call-of-steps-in-many-phases.md)
+- [One early barrier after another could hang](training/one-early-barrier-after-another-could-hang.md)
 - [A phase that opened again unfroze one more layer](training/one-more-layer-was-unfrozen.md)
 - [A replacement read on in a file that its replica had left](training/one-replica-moves-its-loader.md)
 - [One pipeline stage turned the checks off for another's spike](training/one-stage-turned-the-checks-off.md)
@@ -1087,6 +1093,7 @@ Each release has a list of its fixes: [0.2.0](fixed-in-0.2.0.md), [its later com
 - [A blind host that was only slow was named](verdicts/a-blind-host-in-long-steps.md)
 - [A blind stage was convicted for its neighbour's dead GPU](verdicts/a-blind-stage-beside-a-dead-gpu.md)
 - [With over 32 hosts unheard, faults were named late or never](verdicts/a-count-of-unheard-hosts-decided.md)
+- [A CUDA error on every rank named sound hosts](verdicts/a-cuda-error-on-every-rank-named-sound-hosts.md)
 - [A rack's lost uplink was blamed on the hosts outside it](verdicts/a-cut-judged-as-a-whole.md)
 - [A host that was cut off returned to the pool at once](verdicts/a-cut-off-host-that-came-back-at-once.md)
 - [A dark pod's witnesses buried the coordinator](verdicts/a-dark-pod-buried-its-coordinator.md)
