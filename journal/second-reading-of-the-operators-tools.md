@@ -10,3 +10,6 @@ By a model that wrote none of the change.
 | The other changes in `tests/kube`, `tests/operator` and `tests/config` | They only add tests, or give a stand-in one more field |
 
 The reader changed one test, and nobody else has read that. `test_a_job_stops_before_the_grace_of_a_pod_ends_whose_eviction_is_refused` had no refusal in it, and so pinned [a bug](bugs/operator/a-short-grace-stopped-the-whole-job.md). It now has one, keeps both its assertions, and also checks the second before.
+
+The lead developer, who wrote none of it, read this tester's own change to `test_a_job_stops_before_the_grace_of_a_pod_ends_whose_eviction_is_refused`. It keeps both assertions under a real refusal,
+and a new test pins the case with none, so it is as strict.
