@@ -228,6 +228,7 @@ These twenty decisions shape the product most.
 ## Runs at full size
 
 - [Where the time goes](where-the-time-goes.md)
+- [The work at the limits, timed beside earlier commits](timing-the-work-at-the-limits.md)
 - [Where the time goes at the limits](where-the-time-goes-at-the-limits.md)
 - [What an edit of a gradient means under a global batch](rounds-of-one-batch.md)
 - [One check for every plan, and one queue of planned work](one-check-for-every-plan.md)
