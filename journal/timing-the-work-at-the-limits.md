@@ -39,3 +39,18 @@ The two good runs are like 0.4.0's, so [this scenario](why-the-first-scenario-is
 
 **The third run named 207 sound hosts, and restarted their replicas.** It lost no acknowledged event. Its cores were taken from it for a quarter of the time, and a step
 outlasted the job's time-out before any fault. That is the likely trigger. Its history was not kept, so it is not shown.
+
+## Starved on purpose
+
+To learn whether that is new, the scenario was held to fewer cores by `taskset`, again three times in turns.
+
+| Sound hosts named | The earlier commit | `88a85550` |
+|---|---|---|
+| On 14 cores, beside `6f59ce0b` | 3, 16, 9 | Two runs had not ended in 220 s, where 0.4.0's took 116 to 130. Then 18 |
+| On 20 cores, beside `a460b0eb` | 4, 0, 0 | 4, 14, 0. In the last, one sound replica sat out |
+
+No run trained more than four steps. **0.4.0 names sound hosts here too,** mostly as `unreachable_host`, and some as `ended_outage`. A starved pack answers no probe for any of its
+hosts, whose kernels on real machines would. So part of this may be the simulator's.
+
+**But the later commit did worse in both sets, so a regression is likely, and its cause is not known.** In two of its runs, sound hosts were named before the first step. Our guesses, none tried:
+neighbours now share their witnesses, so one starved witness fails for many; each coordinator has one more process; and spares are now under switches in a run of real processes.
